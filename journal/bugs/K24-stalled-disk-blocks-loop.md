@@ -1,19 +1,19 @@
 # K24: A stalled disk can block the event loop
 
-Status: open
+Status: open for reads; fixed for writes
 
 **Found by.** Known from the project's journal and docs.
 
-**Symptom.** The node looks paused once its write queue is full, below 256 MiB of free space, and in some reads. Nothing is lost.
+**Symptom.** The node looked paused for as long as the stall lasted, once its write queue was full or below 256 MiB of free space. It still does in some reads. Nothing is lost.
 
-**Cause.** `Storage.File.append` and `read` are synchronous, so the only alternatives to waiting are an error and unbounded
-memory.
+**Cause.** `Storage.File.append` and `read` are synchronous, so the only alternatives to waiting are an error and unbounded memory.
 
-**Failed attempt.** Without the wait for capacity the test passes, but nothing then bounds the write buffer, and `WriteBehindStorageTest.anAppendBlocksWhileTheQueueIsFull` fails.
+**Fixed: writes.** The event loop no longer waits for a writer that has been in one operation for 10 s. It refuses the write as a full disk does, so the node answers and [reports the stall](N2547-unwritable-node.md).
+A write that the writer has already begun continues as a queued one. A slow disk completes its operations, so it only makes the loop wait, as before.
 
-**Other options.** Throwing at a full queue would fail queries on a disk that is merely slow. A fix needs back pressure in
-every writer, and prefetches in recovery, warm-up and spool reads.
-Treating a writer without progress as a failing one was designed, and not built. A short timeout would restart the stages of a backfill on a slow disk again and again,
-a long one leaves the pause, and neither helps a read or an append that the writer has already begun.
+**Failed attempts.** Without the wait for capacity, nothing bounds the write buffer. An error at every full queue would fail queries on a disk that is merely slow.
+The first version refused only appends. Each restart of a replica then queued its unsynced blocks on the heap again, and a tester, a model, ran the node out of memory (N2661). Overwrites are refused too.
 
-**Test.** Expected to fail: `DiskRecoveryTest.appendToAFullQueueReturnsWhileTheDiskIsStalled`.
+**Open: reads.** Recovery, warm-up and spool reads of old bytes run on the event loop. They need prefetches. A thread switch with a timeout for each read would slow every one of them.
+
+**Tests.** `DiskRecoveryTest.appendToAFullQueueFailsWhileTheDiskIsStalled` and `.stalledAppendToANearlyFullDiskContinuesInTheBackground`. `readOfOldBytesReturnsWhileTheDiskIsStalled` is expected to fail.

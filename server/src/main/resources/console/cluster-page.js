@@ -61,7 +61,7 @@ function createNodeMarker(node) {
     ? [
         `${Math.round(node.heap_used_bytes / 2 ** 20)} MiB of heap`,
         !node.ready && "starting",
-        node.disk_low && "disk low",
+        node.disk_problem ? `disk ${node.disk_problem}` : node.disk_low && "disk low",
         node.overloaded && "overloaded",
       ]
     : ["unreachable"];

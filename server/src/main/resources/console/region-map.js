@@ -9,7 +9,8 @@ export function classifyNodes(nodes) {
   if (nodes.every((node) => !node.reachable)) {
     return "unreachable";
   }
-  return nodes.every((node) => node.ready && !node.disk_low && !node.overloaded) ? "ready" : "degraded";
+  const isHealthy = nodes.every((node) => node.ready && !node.disk_low && !node.disk_problem && !node.overloaded);
+  return isHealthy ? "ready" : "degraded";
 }
 
 /**

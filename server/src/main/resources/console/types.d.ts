@@ -43,6 +43,7 @@ export type ClusterNode = {
   reachable: boolean;
   ready: boolean;
   disk_low: boolean;
+  disk_problem: string;
   overloaded: boolean;
   heap_used_bytes: number;
 };

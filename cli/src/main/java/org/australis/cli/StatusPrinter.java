@@ -130,7 +130,11 @@ final class StatusPrinter {
     private static List<String> formatNode(NodeStatus node) {
         String state = !node.reachable()
                 ? "unreachable"
-                : !node.ready() ? "starting" : node.diskLow() ? "disk low" : node.overloaded() ? "overloaded" : "ready";
+                : !node.ready()
+                        ? "starting"
+                        : !node.diskProblem().isEmpty()
+                                ? "disk " + node.diskProblem()
+                                : node.diskLow() ? "disk low" : node.overloaded() ? "overloaded" : "ready";
         String heap = node.reachable() ? (node.heapUsedBytes() >> 20) + " MiB" : "";
         return List.of(node.name(), node.region(), state, heap, node.url());
     }

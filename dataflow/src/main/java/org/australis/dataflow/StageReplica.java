@@ -188,6 +188,7 @@ final class StageReplica implements MemoryGuard.Replica {
                         ? ClusterStatus.FragmentStatus.TRIMMED_INPUT
                         : state.reason().message(),
                 state instanceof ReplicaState.Finished,
+                query.getEntry().dropped(),
                 output.getFinality()
                         .includesDeliveredOutput(
                                 loggedFrontier, run == null ? loggedFrontier : lifecycle.getStableFrontier()),

@@ -115,7 +115,10 @@ public final class IngestService implements LocalPartitions {
                 holes -> coordinate(holes.id(), coordinator -> coordinator.abandonHoles(holes)));
         rpc.register(
                 StreamMethods.GET_STATE_VERSION,
-                request -> coordinate(request.id(), coordinator -> coordinator.getStateVersion(request)));
+                request -> coordinate(
+                        request.id(),
+                        coordinator -> coordinator.getStateVersion(
+                                request, !catalog.describeRestoreHold().isEmpty())));
         rpc.register(
                 StreamMethods.CHANGE_STATE,
                 request -> coordinate(request.id(), coordinator -> coordinator.changeState(request)));
@@ -292,11 +295,14 @@ public final class IngestService implements LocalPartitions {
         }
     }
 
+    /** See {@link DiskProbe#findProblem}. */
+    public String findDiskProblem() {
+        return diskProbe.findProblem();
+    }
+
     /** Completes with whether this node's disk is not full, and completes a sync. */
     public CompletableFuture<Boolean> checkWritable() {
-        return diskProbe
-                .testDisk()
-                .thenApply(isWorking -> isWorking && DiskSpace.measure(endpoint.storage()) != DiskSpace.FULL);
+        return diskProbe.checkWritable();
     }
 
     private CompletableFuture<Probes.Status> handleProbe(Probes.Request request) {

@@ -9,12 +9,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
-import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.AustralisException;
@@ -96,7 +96,8 @@ public final class StreamAdministration {
                                 null,
                                 request -> caller.call(
                                         request.id(), StreamMethods.CHANGE_STATE, request, STATE_TIMEOUT_NANOS))
-                        .thenCompose(_ -> changeStates(Map.of(table, pausedNames), StreamState.PAUSED, _ -> false))
+                        .thenCompose(
+                                _ -> changeStates(Map.of(table, pausedNames), StreamState.PAUSED, _ -> false, _ -> {}))
                         .handle((_, error) -> {
                             if (error != null) {
                                 throw new AustralisException(
@@ -111,16 +112,13 @@ public final class StreamAdministration {
     /** Pauses, resumes or closes streams, and returns those that are closed afterwards. Pausing and closing abandon the holes of a stream. */
     public CompletableFuture<List<String>> changeStreamStates(
             String table, List<String> streamNames, StreamState state) {
-        Map<String, List<String>> namesByTable = Map.of(table, streamNames);
-        return requireNoLostRows(namesByTable, state)
-                .thenCompose(_ -> changeStates(namesByTable, state, closedCount -> closedCount > 0));
+        return changeExistingStreams(Map.of(table, streamNames), state, closedCount -> closedCount > 0);
     }
 
     /** As {@link #changeStreamStates}, but a site can be resumed unless all of its streams are closed. */
     public CompletableFuture<List<String>> changeSiteState(Map<String, List<String>> namesByTable, StreamState state) {
         int streamCount = namesByTable.values().stream().mapToInt(List::size).sum();
-        return requireNoLostRows(namesByTable, state)
-                .thenCompose(_ -> changeStates(namesByTable, state, closedCount -> closedCount == streamCount));
+        return changeExistingStreams(namesByTable, state, closedCount -> closedCount == streamCount);
     }
 
     /** Abandons the holes that the streams have now, and changes no state. Returns the abandoned spans of each partition. */
@@ -137,25 +135,36 @@ public final class StreamAdministration {
     }
 
     /** A held cluster accepts no input, so a pause or a close of an active stream would give up the rows that the restore has lost. */
-    private CompletableFuture<List<Void>> requireNoLostRows(Map<String, List<String>> namesByTable, StreamState state) {
-        boolean isHeld = catalog.getSnapshot().find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME) != null;
+    private static void requireNoLostRows(StreamMethods.StateVersion version, StreamState state) {
+        version.versionsByStream().forEach((name, stream) -> {
+            if (version.isHeld() && state != StreamState.ACTIVE && stream.state() == StreamState.ACTIVE) {
+                throw new AustralisException(
+                        AustralisException.Code.CONFLICT,
+                        "the restore may have lost rows of stream '" + name
+                                + "'; run 'australis nodes release', send those rows again, and then repeat the statement");
+            }
+        });
+    }
+
+    /** If this node knows of a hold, no partition changes unless all may. Each change checks again, since the hold may begin meanwhile. */
+    private CompletableFuture<List<String>> changeExistingStreams(
+            Map<String, List<String>> namesByTable, StreamState state, IntPredicate refusesResume) {
+        Consumer<StreamMethods.StateVersion> check = version -> requireNoLostRows(version, state);
         return callPrimaries(
-                isHeld && state != StreamState.ACTIVE ? namesByTable : Map.of(),
-                state,
-                request -> caller.call(request.id(), StreamMethods.GET_STATE_VERSION, request, STATE_TIMEOUT_NANOS)
-                        .thenAccept(version -> version.versionsByStream().forEach((name, stream) -> {
-                            if (stream.state() == StreamState.ACTIVE) {
-                                throw new AustralisException(
-                                        AustralisException.Code.CONFLICT,
-                                        "the restore may have lost rows of stream '" + name
-                                                + "'; run 'australis nodes release', send those rows again, and then repeat the statement");
-                            }
-                        })));
+                        catalog.describeRestoreHold().isEmpty() ? Map.of() : namesByTable,
+                        state,
+                        request -> caller.call(
+                                        request.id(), StreamMethods.GET_STATE_VERSION, request, STATE_TIMEOUT_NANOS)
+                                .thenAccept(check))
+                .thenCompose(_ -> changeStates(namesByTable, state, refusesResume, check));
     }
 
     /** Decides on a refusal before any partition changes. A stream that is closed meanwhile counts as closed afterwards. */
     private CompletableFuture<List<String>> changeStates(
-            Map<String, List<String>> namesByTable, StreamState state, IntPredicate refusesResume) {
+            Map<String, List<String>> namesByTable,
+            StreamState state,
+            IntPredicate refusesResume,
+            Consumer<StreamMethods.StateVersion> check) {
         return callPrimaries(
                         state == StreamState.ACTIVE ? namesByTable : Map.of(),
                         state,
@@ -167,22 +176,27 @@ public final class StreamAdministration {
                                 AustralisException.Code.CONFLICT, "stream '" + closedNames.getFirst() + "' is closed");
                     }
                     long deadlineNanos = endpoint.monotonicNanos() + STATE_TIMEOUT_NANOS;
-                    return callPrimaries(namesByTable, state, request -> changePartitionState(request, deadlineNanos))
+                    return callPrimaries(
+                                    namesByTable, state, request -> changePartitionState(request, check, deadlineNanos))
                             .thenApply(StreamAdministration::listClosedNames);
                 });
     }
 
     /** A compare-and-set, which is repeated if another request or a new term came first. */
     private CompletableFuture<StreamMethods.ClosedStreams> changePartitionState(
-            StreamMethods.StateRequest request, long deadlineNanos) {
+            StreamMethods.StateRequest request, Consumer<StreamMethods.StateVersion> check, long deadlineNanos) {
         return caller.call(request.id(), StreamMethods.GET_STATE_VERSION, request, computeTimeout(deadlineNanos))
                 .thenCompose(version -> callerCheck
                         .requireWaiting()
-                        .thenCompose(_ -> changeFromVersion(request, version, deadlineNanos)));
+                        .thenCompose(_ -> changeFromVersion(request, version, check, deadlineNanos)));
     }
 
     private CompletableFuture<StreamMethods.ClosedStreams> changeFromVersion(
-            StreamMethods.StateRequest request, StreamMethods.StateVersion version, long deadlineNanos) {
+            StreamMethods.StateRequest request,
+            StreamMethods.StateVersion version,
+            Consumer<StreamMethods.StateVersion> check,
+            long deadlineNanos) {
+        check.accept(version);
         PartitionId id = request.id();
         StreamState state = Objects.requireNonNull(request.state());
         versionGuard.ifPresent(guard -> guard.requireUnchanged(id.table(), version.versionsByStream(), state));
@@ -196,7 +210,7 @@ public final class StreamAdministration {
                     return closedStreams;
                 })
                 .exceptionallyCompose(error -> Futures.unwrapError(error).code() == AustralisException.Code.CONFLICT
-                        ? changePartitionState(request, deadlineNanos)
+                        ? changePartitionState(request, check, deadlineNanos)
                         : CompletableFuture.failedFuture(error));
     }
 

@@ -217,7 +217,8 @@ final class IngestCluster {
         view.setReachable(reachesCatalog(endpoint.name()));
         endpoint.rpc()
                 .register(
-                        AdminMethods.PING, _ -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true)));
+                        AdminMethods.PING,
+                        _ -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true, false)));
         endpoint.rpc()
                 .register(
                         AdminMethods.DESCRIBE_TABLE,

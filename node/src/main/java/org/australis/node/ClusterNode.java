@@ -109,6 +109,7 @@ public final class ClusterNode {
                 ingest::listUnrepairedPartitions,
                 fragments::isOverloaded,
                 heapUsedBytes,
+                ingest::findDiskProblem,
                 () -> describeCatalogProblem(voter));
         status.start();
         storedData = new StoredData(endpoint, catalog, status::fetchFragmentStatuses);

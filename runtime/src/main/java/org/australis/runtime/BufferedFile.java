@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -13,6 +15,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Storage;
+import org.australis.core.io.SyncProgress;
 import org.australis.core.io.UnreadableDataException;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
@@ -44,6 +47,7 @@ final class BufferedFile implements Storage.File {
             long maxQueuedBytes,
             Executor loop,
             Clock clock,
+            SyncProgress syncProgress,
             @SuppressWarnings("ArrayRecordComponent") byte[] transferBuffer) {
         boolean isNearlyFull(int byteCount) {
             return queue.getUsableBytes() - byteCount < SYNCHRONOUS_BELOW_BYTES;
@@ -233,7 +237,9 @@ final class BufferedFile implements Storage.File {
     public void append(byte[] bytes, int offset, int length) {
         beginWrite();
         if (context.isNearlyFull(length)) {
-            queue.runAndWait(length, () -> getDiskFile().append(bytes, offset, length));
+            // A stalled write outlasts this call.
+            byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+            queue.runAndWait(length, () -> getDiskFile().append(copy, 0, length));
             store(size, bytes, offset, length, _ -> {});
         } else {
             awaitCapacity(length);
@@ -245,10 +251,12 @@ final class BufferedFile implements Storage.File {
     @Override
     public void overwrite(long position, byte[] bytes) {
         // The copy below waits on the heap. Only a sync's marker, which is in the head, is small enough for any queue.
-        if (position + bytes.length > HEAD_BYTES && queue.isFailing()) {
-            queue.awaitOffset(queue.getSubmittedOffset());
+        if (position + bytes.length > HEAD_BYTES) {
+            if (queue.isFailing() || queue.isStalled()) {
+                queue.awaitOffset(queue.getSubmittedOffset());
+            }
+            awaitCapacity(bytes.length);
         }
-        awaitCapacity(bytes.length);
         beginWrite();
         // Each sync replaces the marker in the head, which no read takes from a prefetch.
         if (head == null || position + bytes.length > HEAD_BYTES) {
@@ -278,10 +286,10 @@ final class BufferedFile implements Storage.File {
         openOnDisk();
         dirty = false;
         pendingSyncCount++;
-        Runnable completion = () -> {
+        Runnable completion = context.syncProgress().trackSync(() -> {
             pendingSyncCount--;
             callback.run();
-        };
+        });
         queue.submit(0, () -> getDiskFile().sync(() -> context.loop().execute(completion)));
         queue.wakeWriter();
     }
@@ -420,7 +428,7 @@ final class BufferedFile implements Storage.File {
             return;
         }
         if (readChannel == null && !linked) {
-            queue.runAndWait(0, () -> getDiskFile().read(position, target, offset, length));
+            readUnlinkedFile(position, target, offset, length);
             return;
         }
         if (readChannel == null) {
@@ -440,6 +448,24 @@ final class BufferedFile implements Storage.File {
         } finally {
             queue.recordBlocking(startNanos);
         }
+    }
+
+    /** Only the writer still has the file open. A stalled read outlasts this call, and so has an array of its own. */
+    private void readUnlinkedFile(long position, byte[] target, int offset, int length) {
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        queue.awaitOffset(queue.submit(0, () -> {
+            try {
+                byte[] bytes = new byte[length];
+                getDiskFile().read(position, bytes, 0, length);
+                result.complete(bytes);
+            } catch (UncheckedIOException exception) {
+                result.completeExceptionally(exception);
+            }
+        }));
+        if (result.isCompletedExceptionally()) {
+            throw (UncheckedIOException) result.exceptionNow();
+        }
+        System.arraycopy(result.resultNow(), 0, target, offset, length);
     }
 
     private UncheckedIOException createReadError(long position, int length, IOException cause) {

@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Storage;
+import org.australis.core.io.SyncProgress;
 
 /**
  * A node's storage. Names, sizes and recent bytes are in memory, and a writer thread applies the changes to a {@link
@@ -25,7 +26,7 @@ import org.australis.core.io.Storage;
  * as they may in any power loss.
  *
  * <p>The event loop waits for the disk only to read bytes that are not in memory, to write while the queue is full, and
- * to write while the disk is nearly full.
+ * to write while the disk is nearly full. It does not wait for a write that has stalled.
  */
 final class WriteBehindStorage implements Storage, AutoCloseable {
     /** The bytes that may be unwritten, and the written bytes that stay in memory. */
@@ -62,6 +63,7 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
                 limits.maxQueuedBytes(),
                 loop.executor(),
                 clock,
+                new SyncProgress(clock::monotonicNanos),
                 new byte[WriteBuffer.PAGE_BYTES]);
         tree.scan(context.root(), (path, size) -> new BufferedFile(context, path, size));
         queue.start(context.disk()::getUsableBytes);
@@ -184,6 +186,11 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
     public void awaitWrites(Runnable callback) {
         queue.submit(0, () -> context.loop().execute(callback));
         queue.wakeWriter();
+    }
+
+    @Override
+    public long getSyncStallNanos() {
+        return context.syncProgress().getStallNanos();
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.australis.runtime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,9 @@ final class WriteQueue implements AutoCloseable {
     /** A writer that has had no operation for this long measures the free space only this often. */
     private static final long IDLE_NANOS = 10 * POLL_NANOS;
 
+    /** The event loop does not wait for an operation that has run for this long. A slow disk completes each in far less. */
+    private static final long STALL_NANOS = 10 * Timestamps.SECOND;
+
     private record Operation(long offset, Runnable action) {}
 
     private final Queue<Operation> operations = new ConcurrentLinkedQueue<>();
@@ -53,6 +58,12 @@ final class WriteQueue implements AutoCloseable {
     private volatile long fullOffset;
     /** The error of the operation that is being retried, or that has ended the writer. */
     private volatile @Nullable Throwable error;
+
+    /** When the writer counts as stalled. It moves this before each operation. */
+    private volatile long stallDeadlineNanos = Long.MAX_VALUE;
+
+    /** The last such deadline that the event loop has seen expired. A pause of the whole process also expires one. */
+    private long expiredDeadlineNanos = Long.MIN_VALUE;
 
     private volatile @Nullable Thread waiter;
     private volatile boolean closing;
@@ -95,26 +106,42 @@ final class WriteQueue implements AutoCloseable {
         earlyActions.add(new Operation(submit(byteCount, action), earlyAction));
     }
 
-    /** Runs {@code action} once, after all queued operations, and throws its I/O error. It blocks. */
+    /**
+     * Runs {@code action} once, after all queued operations, and throws its I/O error. It blocks. If the action stalls, it returns, and the
+     * action continues like any queued operation.
+     */
     void runAndWait(int byteCount, Runnable action) {
         awaitOffset(getSubmittedOffset());
-        CompletableFuture<UncheckedIOException> failure = new CompletableFuture<>();
-        awaitOffset(submit(byteCount, () -> {
+        CompletableFuture<Optional<UncheckedIOException>> outcome = new CompletableFuture<>();
+        long offset = submit(byteCount, () -> {
             try {
                 action.run();
             } catch (UncheckedIOException exception) {
-                failure.complete(exception);
+                if (!outcome.complete(Optional.of(exception))) {
+                    throw exception;
+                }
             }
-        }));
-        if (failure.isDone()) {
-            throw failure.resultNow();
+        });
+        tryAwaitOffset(offset);
+        outcome.complete(Optional.empty());
+        outcome.resultNow().ifPresent(exception -> {
+            throw exception;
+        });
+    }
+
+    /** Blocks until the operations up to {@code offset} are complete. Throws if one of them is failing or has stalled. */
+    void awaitOffset(long offset) {
+        if (!tryAwaitOffset(offset)) {
+            throw new UncheckedIOException(
+                    "the disk has completed no write for " + Durations.formatDuration(STALL_NANOS),
+                    new IOException("the disk is stalled"));
         }
     }
 
-    /** Blocks until the operations up to {@code offset} are complete. Throws if one of them is failing. */
-    void awaitOffset(long offset) {
+    /** Returns false if an operation has stalled. */
+    private boolean tryAwaitOffset(long offset) {
         if (completedOffset >= offset) {
-            return;
+            return true;
         }
         long startNanos = clock.monotonicNanos();
         waiter = Thread.currentThread();
@@ -125,8 +152,16 @@ final class WriteQueue implements AutoCloseable {
                 if (cause != null) {
                     throw new UncheckedIOException("an earlier write is failing: " + cause, new IOException(cause));
                 }
+                long deadlineNanos = stallDeadlineNanos;
+                if (deadlineNanos == expiredDeadlineNanos) {
+                    return false;
+                }
+                if (clock.monotonicNanos() >= deadlineNanos) {
+                    expiredDeadlineNanos = deadlineNanos;
+                }
                 LockSupport.parkNanos(POLL_NANOS);
             }
+            return true;
         } finally {
             waiter = null;
             recordBlocking(startNanos);
@@ -154,6 +189,11 @@ final class WriteQueue implements AutoCloseable {
         return blockedNanos.get();
     }
 
+    /** Returns whether the event loop has given up waiting for the operation that is still running. */
+    boolean isStalled() {
+        return stallDeadlineNanos == expiredDeadlineNanos;
+    }
+
     boolean isFailing() {
         return error != null;
     }
@@ -175,6 +215,7 @@ final class WriteQueue implements AutoCloseable {
         long lastOperationNanos = clock.monotonicNanos();
         try {
             while (!closing || !operations.isEmpty()) {
+                stallDeadlineNanos = clock.monotonicNanos() + STALL_NANOS;
                 for (Runnable callback = callbacks.poll(); callback != null; callback = callbacks.poll()) {
                     callback.run();
                 }

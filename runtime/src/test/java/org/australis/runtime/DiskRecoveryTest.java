@@ -1,15 +1,22 @@
 package org.australis.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.australis.core.io.Clock;
 import org.australis.core.io.Storage;
+import org.australis.core.time.Timestamps;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,16 +33,11 @@ class DiskRecoveryTest {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final FaultyDisk disk = new FaultyDisk();
     private WriteBehindStorage storage;
+    private volatile boolean isClockFast;
 
     @BeforeEach
     void createSyncedFile() throws InterruptedException {
-        storage = new WriteBehindStorage(
-                root,
-                new StorageThread(tasks::add, failure::complete),
-                "test",
-                new SystemClock(),
-                new WriteBehindStorage.Limits(1 << 20, 1 << 20),
-                disk::decorateStorage);
+        storage = openStorage();
         Storage.File file = storage.open("old/file");
         file.append(new byte[FILE_BYTES], 0, FILE_BYTES);
         file.sync(file::close);
@@ -83,18 +85,96 @@ class DiskRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K24", withExceptions = AssertionError.class)
-    void appendToAFullQueueReturnsWhileTheDiskIsStalled() {
+    void appendToAFullQueueFailsWhileTheDiskIsStalled() throws InterruptedException {
         Storage.File file = storage.open("new");
         disk.stall();
-        CompletableFuture<Boolean> call = CompletableFuture.runAsync(() -> file.append(new byte[2 << 20], 0, 2 << 20))
-                .thenRunAsync(() -> file.append(new byte[1], 0, 1))
+        file.append(new byte[1 << 19], 0, 1 << 19);
+        isClockFast = true;
+
+        assertThatThrownBy(() -> file.append(new byte[1 << 20], 0, 1 << 20)).hasMessageContaining("completed no write");
+
+        // A recovery overwrites unsynced blocks, whose copies would wait on the heap.
+        assertThatThrownBy(() -> file.overwrite(1000, new byte[1])).hasMessageContaining("completed no write");
+        // The marker of a sync that has ended is never refused.
+        file.overwrite(0, new byte[] {1});
+        isClockFast = false;
+        disk.resume();
+        file.sync(file::close);
+        tasks.take().run();
+        assertThat(root.resolve("new")).hasSize(1 << 19);
+    }
+
+    @Test
+    void stalledAppendToANearlyFullDiskContinuesInTheBackground() throws InterruptedException {
+        Storage.File file = storage.open("new");
+        file.sync(() -> {});
+        tasks.take().run();
+        disk.setUsableBytes(1 << 20);
+        while (storage.getUsableBytes() > 1 << 20) {
+            LockSupport.parkNanos(1_000_000);
+        }
+        disk.stall();
+        isClockFast = true;
+        byte[] bytes = {1, 2};
+
+        file.append(bytes, 0, bytes.length);
+
+        bytes[0] = 3;
+        assertThatThrownBy(() -> file.append(bytes, 0, bytes.length)).hasMessageContaining("completed no write");
+        isClockFast = false;
+        disk.resume();
+        file.sync(file::close);
+        tasks.take().run();
+        assertThat(root.resolve("new")).hasBinaryContent(new byte[] {1, 2});
+    }
+
+    /** A named pipe without a writer stands for a device that does not answer. */
+    @Test
+    @ExpectedToFail(value = "K24", withExceptions = AssertionError.class)
+    void readOfOldBytesReturnsWhileTheDiskIsStalled() throws Exception {
+        Path path = root.resolve("old/file");
+        storage.close();
+        storage = openStorage();
+        Files.delete(path);
+        new ProcessBuilder("mkfifo", path.toString()).start().waitFor();
+        isClockFast = true;
+
+        CompletableFuture<Boolean> read = CompletableFuture.runAsync(
+                        () -> storage.open("old/file").read(5000, new byte[1], 0, 1))
                 .handle((_, _) -> true);
+
         try {
-            assertThat(call).succeedsWithin(1, TimeUnit.SECONDS);
+            assertThat(read).succeedsWithin(1, TimeUnit.SECONDS);
         } finally {
-            disk.resume();
-            call.join();
+            try (FileChannel _ = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                read.join();
+            }
+        }
+    }
+
+    private WriteBehindStorage openStorage() {
+        return new WriteBehindStorage(
+                root,
+                new StorageThread(tasks::add, failure::complete),
+                "test",
+                new AdjustableClock(),
+                new WriteBehindStorage.Limits(1 << 20, 1 << 20),
+                disk::decorateStorage);
+    }
+
+    /** While {@link #isClockFast}, each reading is 3 s later than the previous one. */
+    private final class AdjustableClock implements Clock {
+        private final Clock clock = new SystemClock();
+        private final AtomicLong offsetNanos = new AtomicLong();
+
+        @Override
+        public long monotonicNanos() {
+            return clock.monotonicNanos() + offsetNanos.addAndGet(isClockFast ? 3 * Timestamps.SECOND : 0);
+        }
+
+        @Override
+        public long wallNanos() {
+            return clock.wallNanos();
         }
     }
 }

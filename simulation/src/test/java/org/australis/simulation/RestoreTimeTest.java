@@ -129,6 +129,31 @@ class RestoreTimeTest {
     }
 
     @Test
+    void pauseThatPrecedesTheFirstLeaderOfARestoredClusterIsRefused() {
+        List<SimulatedProcess> lateVoters = script.cluster.getConfig().catalogVoters().stream()
+                .skip(1)
+                .map(script.world::getProcess)
+                .toList();
+        script.world.runFor(2 * SECOND);
+        List<SimulatedDisk> backups =
+                nodes.stream().map(node -> node.getDisk().copy()).toList();
+        script.commitSegment(1, 0, 5, new ScriptedCluster.Reading(1, 1));
+        script.cluster.executeSql("CREATE TABLE lost (ts TIMESTAMP(6))");
+        script.world.runFor(2 * SECOND);
+        nodes.forEach(SimulatedProcess::crash);
+        nodes.forEach(node -> node.restoreDisk(backups.get(nodes.indexOf(node))));
+        script.cluster.getCatalogChecker().recordRestore();
+        nodes.stream().filter(node -> !lateVoters.contains(node)).forEach(SimulatedProcess::restart);
+        script.world.runFor(5 * SECOND);
+
+        var pause = script.cluster.getAdmin().executeSql("ALTER STREAM '1' INTO readings PAUSE");
+        script.world.runFor(5 * SECOND);
+        lateVoters.forEach(SimulatedProcess::restart);
+
+        assertThatThrownBy(() -> script.cluster.await(pause)).hasMessageContaining("send those rows again");
+    }
+
+    @Test
     void queryKeepsRunningDuringTheHoldUnlessItIsPurged() {
         script.cluster.executeSql("CREATE QUERY q AS SELECT amount FROM readings");
         restoreNodesAfter(() -> script.cluster.executeSql("DROP QUERY q"), nodes);

@@ -11,6 +11,8 @@ import org.australis.protocol.admin.NodeMethods.NodeState;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that answers but cannot write counts as failed. */
 class UnwritableDiskTest {
@@ -52,6 +54,20 @@ class UnwritableDiskTest {
     }
 
     @Test
+    void earlierHangDoesNotMakeALaterOneCountAsASlowDisk() {
+        List<String> voters = script.cluster.getConfig().catalogVoters();
+        getDisk(voters.getLast()).hangSyncs();
+        checkStop(voters.getFirst());
+        script.world.runFor(8 * SECOND);
+        getDisk(voters.getLast()).releaseSyncs();
+        script.world.runFor(20 * SECOND);
+
+        getDisk(voters.getLast()).hangSyncs();
+
+        assertThat(checkStop(voters.getFirst())).anyMatch(reason -> reason.contains("1 of 3 voters"));
+    }
+
+    @Test
     void voterWhoseSyncsHangIsNoSurvivor() {
         List<String> voters = script.cluster.getConfig().catalogVoters();
         getDisk(voters.getLast()).hangSyncs();
@@ -59,15 +75,21 @@ class UnwritableDiskTest {
         assertThat(checkStop(voters.getFirst())).anyMatch(reason -> reason.contains("1 of 3 voters"));
     }
 
-    @Test
-    void dropEndsTheRecordWhileTheSyncsOfOneReplicaHang() {
+    /** A fence that the replica does not see resolved keeps its stable frontier before the end. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void dropEndsTheRecordWhileTheSyncsOfOneReplicaHang(boolean hasFence) {
         script.createStream(READINGS, 1);
         RecordReader reader = script.createQuery("q", "regions = 'r2,r3'", SELECT);
         sendSeconds(0, 5);
         getDisk(script.cluster.listReplicas("q", -1).getLast()).hangSyncs();
+        if (hasFence) {
+            script.cluster.executeSql("CREATE STREAM '2' INTO readings WITH (region = 'r1', paused = true)");
+            sendSeconds(5, 10);
+        }
 
         script.cluster.executeSql("DROP QUERY q");
-        sendSeconds(5, 45);
+        sendSeconds(hasFence ? 10 : 5, 45);
 
         assertThat(reader.getFailure()).contains("dropped");
         assertThat(reader.getFrontier()).isBetween(5 * SECOND, 20 * SECOND);
@@ -88,12 +110,106 @@ class UnwritableDiskTest {
     }
 
     @Test
+    void firstReplicaSetAvoidsTwoHungDisks() {
+        ScriptedCluster twin = new ScriptedCluster(1, new Topology(3, 4, 1), Capacities.DEFAULT, "");
+        twin.createStream(READINGS, 1);
+        List<String> preferredNodes = twin.cluster.listMembers(READINGS, "r1").subList(0, 2);
+        preferredNodes.forEach(node -> getDisk(node).hangSyncs());
+
+        script.createStream(READINGS, 1);
+
+        assertThat(script.cluster.listMembers(READINGS, "r1")).hasSize(3).doesNotContainAnyElementsOf(preferredNodes);
+        assertThat(script.cluster.getCatalog().list(PartitionEntry.KIND)).allMatch(entry -> entry.epoch() == 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP QUERY q",
+                "CREATE OR REPLACE QUERY q WITH (regions = 'r1,r2') AS SELECT -amount AS amount FROM readings"
+            })
+    void nodeWhoseSyncsHangIsSafeToStopAfterItsVersionHasEnded(String statement) {
+        script.createStream(READINGS, 1);
+        script.createQuery("q", "regions = 'r2,r3'", SELECT);
+        String node = script.cluster.listReplicas("q", -1).getLast();
+        sendSeconds(0, 5);
+        getDisk(node).hangSyncs();
+        script.cluster.executeSql(statement);
+        sendSeconds(5, 35);
+
+        assertThat(checkStop(node)).isEmpty();
+    }
+
+    @Test
     void drainPrefersANodeWithSpaceForTheHistory() {
         ScriptedCluster twin = new ScriptedCluster(1, new Topology(3, 4, 1), Capacities.DEFAULT, "");
         String preferredNode = drainMember(twin);
         getDisk(preferredNode).setCapacity(200 << 20);
 
         assertThat(drainMember(script)).isNotEqualTo(preferredNode);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stalled", "full"})
+    void statusNamesTheProblemAndTheReplicaMovesAway(String problem) {
+        script.createStream(READINGS, 1);
+        RecordReader reader = script.createQuery("q", "regions = 'r2,r3'", SELECT);
+        String node = script.cluster.listReplicas("q", -1).getLast();
+        sendSeconds(0, 15);
+
+        breakDisk(node, problem);
+        sendSeconds(15, 35);
+
+        assertThat(script.cluster.await(script.cluster.getAdmin().getStatus("")).nodes())
+                .allMatch(status -> status.diskProblem().equals(status.name().equals(node) ? problem : ""));
+        sendSeconds(35, 150);
+        assertThat(script.cluster.listReplicas("q", -1)).hasSize(2).doesNotContain(node);
+        script.world.getProcess(script.cluster.listReplicas("q", -1).getFirst()).crash();
+        sendSeconds(150, 155);
+        script.waitUntilStable(reader, 155);
+        assertThat(reader.getStableRows()).hasSize(155);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stalled", "full"})
+    void newQueryAvoidsANodeThatCannotWrite(String problem) {
+        ScriptedCluster twin = new ScriptedCluster(1, new Topology(3, 4, 1), Capacities.DEFAULT, "");
+        twin.createStream(READINGS, 1);
+        twin.createQuery("q", "regions = 'r3', replicas = 1", SELECT);
+        String preferredNode = twin.cluster.listReplicas("q", -1).getFirst();
+        script.createStream(READINGS, 1);
+        breakDisk(preferredNode, problem);
+        // An idle node meets the stall with its next write.
+        script.createStream(ScriptedCluster.MARKERS, 2);
+        script.world.runFor(20 * SECOND);
+
+        script.createQuery("q", "regions = 'r3', replicas = 1", SELECT);
+
+        assertThat(script.cluster.listReplicas("q", -1)).doesNotContain(preferredNode);
+    }
+
+    /** The first node of a region is its monitor, and one whose syncs hang sees no change of the catalog. */
+    @Test
+    void lostReplicaIsReplacedWhileTheSyncsOfItsRegionsMonitorHang() {
+        script.createStream(READINGS, 1);
+        getDisk("r3-n1").hangSyncs();
+        script.world.runFor(20 * SECOND);
+        script.createQuery("q", "regions = 'r2,r3'", SELECT);
+        String node = script.cluster.listReplicas("q", -1).getLast();
+        sendSeconds(0, 15);
+
+        script.world.getProcess(node).crash();
+        sendSeconds(15, 150);
+
+        assertThat(script.cluster.listReplicas("q", -1)).hasSize(2).doesNotContain(node, "r3-n1");
+    }
+
+    private void breakDisk(String node, String problem) {
+        if (problem.equals("full")) {
+            getDisk(node).setCapacity(getDisk(node).getUsedBytes());
+        } else {
+            getDisk(node).hangSyncs();
+        }
     }
 
     /** Returns the node that takes the drained member's place. */

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.australis.core.io.Storage;
+import org.australis.core.io.SyncProgress;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
@@ -257,6 +258,7 @@ public final class SimulatedDisk {
     private final class MountedStorage implements Storage {
         private final SimulatedScheduler scheduler;
         private final Runnable crashAction;
+        private final SyncProgress syncProgress = new SyncProgress(events::getTime);
 
         MountedStorage(SimulatedScheduler scheduler, Runnable crashAction) {
             this.scheduler = scheduler;
@@ -326,6 +328,11 @@ public final class SimulatedDisk {
         }
 
         @Override
+        public long getSyncStallNanos() {
+            return syncProgress.getStallNanos();
+        }
+
+        @Override
         public boolean isCongested() {
             return congested;
         }
@@ -371,10 +378,11 @@ public final class SimulatedDisk {
             long latency = random.nextLong(maxSyncNanos / 4, maxSyncNanos + 1);
             lastCompletionTime = Math.max(lastCompletionTime, events.getTime() + latency);
             int expectedPowerLossCount = powerLossCount;
+            Runnable trackedCallback = syncProgress.trackSync(callback);
             Runnable completion = () -> {
                 if (powerLossCount == expectedPowerLossCount) {
                     effect.run();
-                    scheduler.execute(callback);
+                    scheduler.execute(trackedCallback);
                 }
             };
             events.add(lastCompletionTime - events.getTime(), () -> {

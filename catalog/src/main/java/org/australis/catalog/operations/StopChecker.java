@@ -9,7 +9,9 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.catalog.placement.PlacedFragment;
 import org.australis.core.config.ClusterConfig;
@@ -100,8 +102,15 @@ record StopChecker(
         return listStatuses(fragment, streamSurvivors(fragment.listReplicas())).stream()
                 .filter(survivor -> haveStoppedReplicasAnswered
                         || (fragment.canReplaceSilentReplica(snapshot, survivor, inputStart) && !lacksInput(survivor)))
-                .anyMatch(survivor ->
-                        earlierStatuses.stream().allMatch(earlier -> hasReached(survivor, earlier, trimLimit)));
+                .anyMatch(survivor -> hasWholeOutput(snapshot, fragment.query(), survivor)
+                        || earlierStatuses.stream().allMatch(earlier -> hasReached(survivor, earlier, trimLimit)));
+    }
+
+    /** A replica whose syncs hang does not learn of its version's end, and so reports frontiers beyond it. */
+    private static boolean hasWholeOutput(CatalogSnapshot snapshot, QueryEntry version, FragmentStatus survivor) {
+        DrainEntry drain = DrainEntry.find(snapshot, version);
+        long end = Math.min(version.span().to(), drain != null && drain.isEndFinal() ? drain.end() : Timestamps.END);
+        return !survivor.hasUnresolvedDamage() && end != Timestamps.END && survivor.checkpointTime() >= end;
     }
 
     private static boolean lacksInput(FragmentStatus status) {

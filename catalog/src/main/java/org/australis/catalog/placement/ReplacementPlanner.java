@@ -30,9 +30,11 @@ final class ReplacementPlanner {
      * The nodes as one monitor sees them.
      *
      * @param watched the nodes whose replicas this monitor replaces
+     * @param reachable the nodes that answer and can write
      * @param lost the nodes that have been unreachable for long enough to be replaced
+     * @param unwritable the nodes that have been unable to write for as long. They may still have the only copy of a record.
      */
-    record ProbeResult(Set<String> watched, List<String> reachable, Set<String> lost) {}
+    record ProbeResult(Set<String> watched, List<String> reachable, Set<String> lost, Set<String> unwritable) {}
 
     private final ClusterConfig config;
     private final CatalogSnapshot snapshot;
@@ -61,17 +63,18 @@ final class ReplacementPlanner {
         return query == null ? List.of() : query.listReplicas(entry.stage(), entry.partition());
     }
 
-    /** Adds a replica to each replicated fragment that has one on a lost node, and to each on a draining node. */
+    /** Adds a replica to each replicated fragment that has one on a lost node, and to each on a draining or unwritable node. */
     void startReplacements() {
         for (String node : Stream.concat(
-                        nodes.lost().stream(),
+                        Stream.concat(nodes.lost().stream(), nodes.unwritable().stream()),
                         snapshot.list(NodeEntry.KIND).stream().map(NodeEntry::name))
                 .filter(nodes.watched()::contains)
                 .toList()) {
-            boolean isDraining = !NodeEntry.isActive(snapshot, node);
+            boolean isMove =
+                    !NodeEntry.isActive(snapshot, node) || nodes.unwritable().contains(node);
             for (PlacedFragment fragment : PlacedFragment.listFragments(snapshot)) {
                 startReplacement(
-                        fragment.query(), fragment.stage(), fragment.partition(), node, nodes.reachable(), isDraining);
+                        fragment.query(), fragment.stage(), fragment.partition(), node, nodes.reachable(), isMove);
             }
         }
     }
@@ -130,6 +133,7 @@ final class ReplacementPlanner {
         if (!replicas.isEmpty()) {
             QueryEntry query = snapshot.get(QueryEntry.KIND, entry.query());
             boolean abandoned = nodes.lost().contains(entry.newNode())
+                    || nodes.unwritable().contains(entry.newNode())
                     || (hasFailed(query, entry.stage(), entry.partition(), entry.newNode())
                             && hasRunningReplica(query, entry.stage(), entry.partition()))
                     || (!entry.move() && nodes.reachable().contains(entry.oldNode()));

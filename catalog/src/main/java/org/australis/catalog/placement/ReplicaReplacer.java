@@ -13,6 +13,7 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
+import org.australis.catalog.placement.NodeProbe.Health;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods;
@@ -22,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces the fragment replicas of nodes that stay unreachable. A region's monitor watches the nodes of its own region,
+ * Replaces the fragment replicas of nodes that stay unreachable or unable to write. A region's monitor watches the nodes of its own region,
  * and those of another only when the {@link LostRegionDetector} reports it. Every monitor watches the nodes that have
  * replicas but are not in the configuration.
  */
@@ -37,6 +38,7 @@ public final class ReplicaReplacer {
     private final LostRegionDetector lostRegions;
     private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
     private final AbsenceTimer nodeTimer = new AbsenceTimer(LOST_TIMEOUT_NANOS);
+    private final AbsenceTimer diskTimer = new AbsenceTimer(LOST_TIMEOUT_NANOS);
     private final LoadBalancer balancer = new LoadBalancer();
     private List<FragmentStatus> previousStatuses = List.of();
 
@@ -72,6 +74,7 @@ public final class ReplicaReplacer {
         return probe.isRegionMonitor().thenCompose(monitoring -> {
             if (!monitoring) {
                 nodeTimer.resetAll();
+                diskTimer.resetAll();
                 lostRegions.resetTimers();
                 return CompletableFuture.completedFuture(false);
             }
@@ -101,13 +104,16 @@ public final class ReplicaReplacer {
         if (!remoteNodes.isEmpty() || watchedNodes.stream().anyMatch(this::isDraining)) {
             endpoint.config().nodes().forEach(node -> probedNodes.add(node.name()));
         }
-        return probe.findUnreachableNodes(List.copyOf(probedNodes))
-                .thenApply(unreachableNodes -> new ReplacementPlanner.ProbeResult(
+        return probe.probeNodes(List.copyOf(probedNodes))
+                .thenApply(healthByNode -> new ReplacementPlanner.ProbeResult(
                         watchedNodes,
-                        probedNodes.stream()
-                                .filter(node -> !unreachableNodes.contains(node))
-                                .toList(),
-                        nodeTimer.findExpired(unreachableNodes, endpoint.monotonicNanos())));
+                        List.copyOf(NodeProbe.selectNodes(healthByNode, Health.WRITABLE::equals)),
+                        nodeTimer.findExpired(
+                                NodeProbe.selectNodes(healthByNode, Health.UNREACHABLE::equals),
+                                endpoint.monotonicNanos()),
+                        diskTimer.findExpired(
+                                NodeProbe.selectNodes(healthByNode, Health.UNWRITABLE::equals),
+                                endpoint.monotonicNanos())));
     }
 
     /** A node that was removed by force counts until its replicas have been replaced. */

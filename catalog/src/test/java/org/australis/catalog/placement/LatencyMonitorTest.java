@@ -22,7 +22,7 @@ class LatencyMonitorTest {
             endpoint.rpc()
                     .register(
                             AdminMethods.PING,
-                            ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true)));
+                            ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true, false)));
             new LatencyMonitor(endpoint, catalog.createView(endpoint.scheduler(), 0)).start();
         });
     }

@@ -54,7 +54,7 @@ class ReplicaReplacerTest {
             endpoint.rpc()
                     .register(
                             AdminMethods.PING,
-                            ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true)));
+                            ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true, false)));
             endpoint.rpc()
                     .register(
                             MeasuredLoad.MEASURE_LOAD,
@@ -192,6 +192,7 @@ class ReplicaReplacerTest {
                                 0,
                                 0,
                                 "",
+                                false,
                                 false,
                                 true,
                                 false,

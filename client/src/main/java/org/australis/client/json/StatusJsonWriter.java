@@ -55,6 +55,7 @@ public final class StatusJsonWriter {
                 status.nodes().stream()
                         .map(node -> Json.MAPPER
                                 .<ObjectNode>valueToTree(node)
+                                .put("disk_problem", node.diskProblem())
                                 .put("postgres_url", formatPostgresUrl(node.url())))
                         .toList());
         generator.writeObjectField("links", status.links());

@@ -109,5 +109,10 @@ public interface Storage {
         callback.run();
     }
 
+    /** Returns for how long no sync has completed while one was pending, or 0 if the storage does not measure that. */
+    default long getSyncStallNanos() {
+        return 0;
+    }
+
     long getUsableBytes();
 }

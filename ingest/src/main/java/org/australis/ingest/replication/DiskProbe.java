@@ -6,9 +6,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Storage;
+import org.australis.ingest.store.DiskSpace;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Tests the disk of a node before it joins a replica set or counts as a survivor, by syncing an empty file. At most one sync is pending. */
+/** Tells whether a node can write. Before it joins a replica set or counts as a survivor, this syncs an empty file. At most one sync is pending. */
 public final class DiskProbe {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
     private static final String PATH = "ingest-disk-probe";
 
     private final Environment environment;
@@ -17,6 +21,8 @@ public final class DiskProbe {
     private boolean syncing;
     private long syncStartNanos;
     private long lastSyncNanos;
+    private long completedCount;
+    private String loggedProblem = "";
 
     public DiskProbe(Environment environment) {
         this.environment = environment;
@@ -46,6 +52,25 @@ public final class DiskProbe {
         return result;
     }
 
+    /** Completes with whether the disk is not full, and has completed a sync within the timeout. Unlike a newcomer, a survivor gets no credit for being slow. */
+    public CompletableFuture<Boolean> checkWritable() {
+        long startCount = completedCount;
+        return testDisk()
+                .thenApply(_ -> completedCount > startCount && findProblem().isEmpty());
+    }
+
+    /** Returns "full" or "stalled" if the node cannot write, and otherwise an empty text. It judges the node's own syncs, and logs each change. */
+    public String findProblem() {
+        String problem = environment.storage().getSyncStallNanos() > 2 * timeouts.getStallNanos()
+                ? "stalled"
+                : DiskSpace.measure(environment.storage()) == DiskSpace.FULL ? "full" : "";
+        if (!problem.equals(loggedProblem)) {
+            loggedProblem = problem;
+            LOG.warn("The disk {}", problem.isEmpty() ? "works again" : "is " + problem);
+        }
+        return problem;
+    }
+
     private void startSync() {
         Storage.File file = environment.storage().open(PATH);
         try {
@@ -59,6 +84,7 @@ public final class DiskProbe {
 
     private void finishSync() {
         lastSyncNanos = getPendingNanos();
+        completedCount++;
         syncing = false;
         environment.storage().delete(PATH);
         List<CompletableFuture<Boolean>> results = List.copyOf(waiters);

@@ -186,7 +186,8 @@ public final class StreamCoordinator {
         return primary.awaitCommit().thenApply(_ -> result);
     }
 
-    public CompletableFuture<StreamMethods.StateVersion> getStateVersion(StreamMethods.StateRequest request) {
+    public CompletableFuture<StreamMethods.StateVersion> getStateVersion(
+            StreamMethods.StateRequest request, boolean isHeld) {
         member.recordDemand();
         Term term = getPrimary().getTerm();
         Map<String, StreamMethods.StreamVersion> versionsByStream = new TreeMap<>();
@@ -200,7 +201,7 @@ public final class StreamCoordinator {
                                 findHoles(stream).stream()
                                         .mapToLong(Span::to)
                                         .reduce(Timestamps.BEGINNING, Math::max))));
-        return CompletableFuture.completedFuture(new StreamMethods.StateVersion(term, versionsByStream));
+        return CompletableFuture.completedFuture(new StreamMethods.StateVersion(term, versionsByStream, isHeld));
     }
 
     public CompletableFuture<StreamMethods.ClosedStreams> changeState(StreamMethods.StateRequest request) {

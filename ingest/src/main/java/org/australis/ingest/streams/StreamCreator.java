@@ -335,16 +335,34 @@ public final class StreamCreator {
                         endpoint.timeouts().sessionTimeoutNanos())
                 .thenApply(statuses -> {
                     statuses.values().removeIf(Probes.Status::diskFull);
-                    // Several disks that fail the test together are more likely slow.
-                    if (statuses.values().stream()
-                                    .filter(Probes.Status::diskStalled)
-                                    .count()
-                            == 1) {
-                        statuses.values().removeIf(Probes.Status::diskStalled);
-                    }
-                    return ids.stream()
-                            .map(id -> planner.planFirstEntry(id, statuses))
-                            .toList();
+                    return planWithWorkingDisks(snapshot, ids, statuses);
                 });
+    }
+
+    /** Several disks that fail the test may be merely slow, so they are used if the others give no sets of the full size. */
+    private List<PartitionEntry> planWithWorkingDisks(
+            CatalogSnapshot snapshot, List<PartitionId> ids, Map<String, Probes.Status> statuses) {
+        Map<String, Probes.Status> workingStatuses = new TreeMap<>(statuses);
+        workingStatuses.values().removeIf(Probes.Status::diskStalled);
+        if (statuses.size() - workingStatuses.size() <= 1) {
+            return planSets(snapshot, ids, workingStatuses);
+        }
+        List<PartitionEntry> fullSets = planSets(snapshot, ids, statuses);
+        try {
+            List<PartitionEntry> workingSets = planSets(snapshot, ids, workingStatuses);
+            return countMembers(workingSets) == countMembers(fullSets) ? workingSets : fullSets;
+        } catch (AustralisException _) {
+            return fullSets;
+        }
+    }
+
+    private List<PartitionEntry> planSets(
+            CatalogSnapshot snapshot, List<PartitionId> ids, Map<String, Probes.Status> statuses) {
+        ReplicaSetPlanner planner = new ReplicaSetPlanner(endpoint.config(), topology, snapshot);
+        return ids.stream().map(id -> planner.planFirstEntry(id, statuses)).toList();
+    }
+
+    private static int countMembers(List<PartitionEntry> entries) {
+        return entries.stream().mapToInt(entry -> entry.members().size()).sum();
     }
 }

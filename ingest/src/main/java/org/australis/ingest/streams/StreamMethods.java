@@ -154,8 +154,8 @@ public final class StreamMethods {
      */
     public record FencedStream(TableEntry.Stream definition, boolean closed, long limit, long rowsEnd) {}
 
-    /** A primary's term, and the version of each requested stream. */
-    public record StateVersion(Term term, Map<String, StreamVersion> versionsByStream) {}
+    /** A primary's term, the version of each requested stream, and whether a restore makes the primary refuse input. */
+    public record StateVersion(Term term, Map<String, StreamVersion> versionsByStream, boolean isHeld) {}
 
     /**
      * What a statement on one stream depends on.

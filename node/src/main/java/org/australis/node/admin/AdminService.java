@@ -85,9 +85,7 @@ public final class AdminService {
     public void start() {
         purges.start();
         Rpc rpc = endpoint.rpc();
-        rpc.register(
-                AdminMethods.PING,
-                ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(catalog.isAvailable())));
+
         rpc.registerWithCaller(
                 AdminMethods.GET_SCRIPT_OUTCOME,
                 (caller, request) -> scripts.pollOutcome(request.requestId(), caller.check()));

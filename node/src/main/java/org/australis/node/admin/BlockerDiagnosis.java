@@ -190,6 +190,12 @@ final class BlockerDiagnosis {
                 .or(() -> findBlocker(
                         input,
                         suspects,
+                        node -> !node.diskProblem().isEmpty(),
+                        Cause.DISK,
+                        "the disk cannot be written on "))
+                .or(() -> findBlocker(
+                        input,
+                        suspects,
                         node -> !reachableRegions.contains(node.region()),
                         Cause.LINK,
                         "no node answers in the region of "))

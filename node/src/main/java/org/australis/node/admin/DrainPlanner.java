@@ -13,12 +13,14 @@ import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 final class DrainPlanner {
     private DrainPlanner() {}
 
-    /** Adds the next change to {@code transaction}. {@code outputs} has the replicas that have answered. */
+    /** Adds the next change to {@code transaction}. {@code outputs} has the replicas that have answered. {@code isDropOld} is whether
+     * each has had a whole round to learn of the drop. */
     static void planChange(
             CatalogSnapshot snapshot,
             QueryEntry version,
             DrainEntry drain,
             List<FragmentStatus> outputs,
+            boolean isDropOld,
             Transaction transaction) {
         boolean haveAllAnswered = outputs.size() == version.listOutputNodes().size();
         // Replicas that fail or have lost their input finish before the end. RESUME tries the rest again.
@@ -29,7 +31,7 @@ final class DrainPlanner {
         boolean haveAllStopped = haveAllAnswered && outputs.stream().allMatch(FragmentStatus::hasStopped);
         boolean needsFence = drain.needsFence()
                 || !haveAllAnswered
-                || outputs.stream().anyMatch(output -> !output.frontierFinal() || ignoresDrop(output, drain));
+                || outputs.stream().anyMatch(output -> !output.frontierFinal() || (isDropOld && !output.dropped()));
         boolean isEndFinal = drain.isEndFinal()
                 || haveAllFinished
                 || end >= Math.min(version.span().to(), drain.resolveMaxEnd())
@@ -49,11 +51,6 @@ final class DrainPlanner {
         } else if (!next.equals(drain)) {
             transaction.put(DrainEntry.KIND, drain.toName(), next);
         }
-    }
-
-    /** A replica learns of the drop only once its catalog is synced. One that has would stop at the end of the previous round. */
-    private static boolean ignoresDrop(FragmentStatus output, DrainEntry drain) {
-        return drain.end() != Timestamps.BEGINNING && !output.hasStopped() && output.stableFrontier() >= drain.end();
     }
 
     /** Returns whether a replica's record is durable up to {@code end}. */

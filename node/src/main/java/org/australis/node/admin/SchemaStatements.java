@@ -51,7 +51,7 @@ final class SchemaStatements {
         CompletableFuture<Set<String>> probe = starts.isEmpty()
                 ? CompletableFuture.completedFuture(Set.of())
                 : new NodeProbe(endpoint)
-                        .findUnreachableNodes(endpoint.config().nodes().stream()
+                        .findFailedNodes(endpoint.config().nodes().stream()
                                 .map(ClusterConfig.Node::name)
                                 .toList());
         return guard.commitDraft(committer, statements, draft -> {

@@ -1,5 +1,8 @@
 package org.australis.node.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +57,10 @@ public final class StatusService {
             boolean ready,
             long heapUsedBytes,
             boolean diskLow,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            String diskProblem,
+
             boolean overloaded,
             String catalogProblem,
             List<PartitionId> unrepairedPartitions,
@@ -68,6 +75,7 @@ public final class StatusService {
     private final Supplier<List<PartitionId>> unrepairedPartitions;
     private final BooleanSupplier hasLateFragments;
     private final LongSupplier heapUsedBytes;
+    private final Supplier<String> diskProblem;
     private final Supplier<String> catalogProblem;
 
     public StatusService(
@@ -79,6 +87,7 @@ public final class StatusService {
             Supplier<List<PartitionId>> unrepairedPartitions,
             BooleanSupplier hasLateFragments,
             LongSupplier heapUsedBytes,
+            Supplier<String> diskProblem,
             Supplier<String> catalogProblem) {
         this.endpoint = endpoint;
         this.catalog = catalog;
@@ -88,6 +97,7 @@ public final class StatusService {
         this.unrepairedPartitions = unrepairedPartitions;
         this.hasLateFragments = hasLateFragments;
         this.heapUsedBytes = heapUsedBytes;
+        this.diskProblem = diskProblem;
         this.catalogProblem = catalogProblem;
     }
 
@@ -96,6 +106,11 @@ public final class StatusService {
                 .register(
                         GET_NODE_REPORT,
                         request -> probeOverload().thenApply(overloaded -> createReport(request, overloaded)));
+        endpoint.rpc()
+                .register(
+                        AdminMethods.PING,
+                        _ -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(
+                                catalog.isAvailable(), !diskProblem.get().isEmpty())));
         ListingAdmission admission = new ListingAdmission(catalog, endpoint.heap(), "the status requests");
         endpoint.rpc().register(AdminMethods.GET_STATUS, request -> admission.runRequest(() -> getStatus(request)));
     }
@@ -125,6 +140,7 @@ public final class StatusService {
                         && catalog.getDivergence().isEmpty(),
                 heapUsedBytes.getAsLong(),
                 DiskSpace.measure(endpoint.storage()) != DiskSpace.AMPLE,
+                diskProblem.get(),
                 overloaded,
                 catalogProblem.get(),
                 unrepairedPartitions.get(),
@@ -175,7 +191,7 @@ public final class StatusService {
                         .handle((report, error) -> {
                             if (error != null) {
                                 return new NodeStatus(
-                                        node.name(), node.region(), node.url(), false, false, 0, false, false, "");
+                                        node.name(), node.region(), node.url(), false, false, 0, false, "", false, "");
                             }
                             fragments.addAll(report.fragments());
                             scanErrors.addAll(report.scanErrors());
@@ -191,6 +207,7 @@ public final class StatusService {
                                     report.ready(),
                                     report.heapUsedBytes(),
                                     report.diskLow(),
+                                    report.diskProblem(),
                                     report.overloaded(),
                                     report.catalogProblem());
                         }))
@@ -243,7 +260,7 @@ public final class StatusService {
     }
 
     /**
-     * While a replica is silent, only one that has reached the confirmed input proves the end of a record. Under live input each trails
+     * While a replica is silent or recovering, only one that has reached the confirmed input proves the end of a record. Under live input each trails
      * it, so this replaces their elements of {@code fragments} by later ones, until they have reached it or {@code deadlineNanos} is near.
      */
     private CompletableFuture<Boolean> refreshLiveReplicas(

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.CatalogState;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.DrainEntry;
@@ -37,6 +38,9 @@ public final class VersionCleaner {
 
     private boolean isScheduled;
 
+    /** The catalog of the previous round. */
+    private CatalogSnapshot previousSnapshot = CatalogState.EMPTY;
+
     /** {@code statusFetcher} returns the fragments of a node. */
     public VersionCleaner(
             Endpoint endpoint,
@@ -65,13 +69,16 @@ public final class VersionCleaner {
 
     private void runRound() {
         CatalogSnapshot snapshot = catalog.getSnapshot();
+        CatalogSnapshot earlierSnapshot = previousSnapshot;
+        previousSnapshot = snapshot;
         Map<String, CompletableFuture<List<FragmentStatus>>> statusesByNode = new HashMap<>();
         List<QueryEntry> versions = listPendingVersions(snapshot);
 
         for (QueryEntry version : versions) {
             Futures.addCallbacks(
                     RecordReplicas.fetchStatuses(version, node -> statusesByNode.computeIfAbsent(node, statusFetcher))
-                            .thenCompose(outputs -> cleanVersion(snapshot, version, outputs)),
+                            .thenCompose(outputs -> cleanVersion(
+                                    snapshot, version, outputs, DrainEntry.find(earlierSnapshot, version) != null)),
                     _ -> {},
                     error -> LOG.debug("Cannot clean up query {}: {}", version.name(), error.getMessage()));
         }
@@ -80,11 +87,11 @@ public final class VersionCleaner {
     }
 
     private CompletableFuture<Boolean> cleanVersion(
-            CatalogSnapshot snapshot, QueryEntry version, List<FragmentStatus> outputs) {
+            CatalogSnapshot snapshot, QueryEntry version, List<FragmentStatus> outputs, boolean isDropOld) {
         Transaction transaction = Transaction.create();
         DrainEntry drain = DrainEntry.find(snapshot, version);
         if (drain != null) {
-            DrainPlanner.planChange(snapshot, version, drain, outputs, transaction);
+            DrainPlanner.planChange(snapshot, version, drain, outputs, isDropOld, transaction);
             transaction.requireUnchanged(snapshot, DrainEntry.KIND, drain.toName());
         }
         if (!version.dropped()

@@ -1,6 +1,7 @@
 package org.australis.protocol.admin;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +69,9 @@ public final class AdminMethods {
     public record Ping() {}
 
     /** {@code catalogAvailable} is whether the node is in contact with a catalog leader. */
-    public record PingResponse(boolean catalogAvailable) {}
+    public record PingResponse(
+            boolean catalogAvailable,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean diskFailed) {}
 
     /**
      * A span that the record lacks because its version has failed.

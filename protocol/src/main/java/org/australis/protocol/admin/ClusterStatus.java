@@ -1,5 +1,8 @@
 package org.australis.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Comparator;
 import java.util.List;
 import org.australis.core.time.Span;
@@ -34,6 +37,7 @@ public record ClusterStatus(
      *
      * @param ready whether it answered and has a copy of the catalog
      * @param diskLow whether it refuses some input for lack of disk space
+     * @param diskProblem "full" or "stalled" if it answers but cannot write, or empty
      * @param overloaded whether live work was queued for over 200 ms, or has used half of its deadline
      * @param catalogProblem why it does not count as a catalog voter or cannot update its copy, or empty
      */
@@ -45,6 +49,10 @@ public record ClusterStatus(
             boolean ready,
             long heapUsedBytes,
             boolean diskLow,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            String diskProblem,
+
             boolean overloaded,
             String catalogProblem) {}
 
@@ -179,6 +187,7 @@ public record ClusterStatus(
      * @param errorCount expression evaluations that failed and yielded NULL
      * @param failure why the replica has stopped, or empty
      * @param finished whether it will never read input again
+     * @param dropped whether it has learned that its version is dropped, which needs a sync of its node's catalog
      * @param frontierFinal whether it has all stable output that an earlier run or an evicted peer may have delivered
      * @param hasUnresolvedDamage whether its output has a damaged span that a peer may still have
      * @param correction null unless the replica is correcting
@@ -198,6 +207,7 @@ public record ClusterStatus(
             long errorCount,
             String failure,
             boolean finished,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dropped,
             boolean frontierFinal,
             boolean hasUnresolvedDamage,
             @Nullable Correction correction,

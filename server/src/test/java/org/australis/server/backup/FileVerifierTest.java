@@ -44,6 +44,7 @@ class FileVerifierTest {
             0,
             "",
             false,
+            false,
             true,
             false,
             null,
