@@ -65,7 +65,7 @@ final class RevocationMemory {
                                 REPEAT_REVOCATIONS,
                                 revocations,
                                 ReplicatedCatalog.LOOKUP_TIMEOUT_NANOS),
-                scheduleNext::accept,
+                scheduleNext,
                 _ -> scheduleNext.accept(false));
     }
 }
