@@ -13,6 +13,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
+import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.ChunkedBytes;
@@ -85,15 +86,24 @@ final class BlockFile {
             return null;
         }
         BlockFile file = new BlockFile(storage, directory, Long.parseLong(matcher.group(1)), name);
-        if (matcher.group(2) != null) {
-            file.from = Long.parseLong(matcher.group(2));
-            file.to = Long.parseLong(matcher.group(3));
+        Span sealedSpan = findSealedSpan(name);
+        if (sealedSpan != null) {
+            file.from = sealedSpan.from();
+            file.to = sealedSpan.to();
             file.sealed = true;
         } else {
             file.extendIndex(Timestamps.END);
             file.rewriteBlocksAfter(name.endsWith(REPAIR_SUFFIX) ? Timestamps.BEGINNING : syncedEnd);
         }
         return file;
+    }
+
+    /** Returns the span in {@code name}, or null unless that is the name of a sealed file. */
+    static @Nullable Span findSealedSpan(String name) {
+        Matcher matcher = NAME.matcher(name);
+        return matcher.matches() && matcher.group(2) != null
+                ? new Span(Long.parseLong(matcher.group(2)), Long.parseLong(matcher.group(3)))
+                : null;
     }
 
     long getNumber() {

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
@@ -73,11 +72,15 @@ final class BackupAttempt {
                 .forEach(capture -> requireResolvedFences(capture, catalog.image()));
         FileVerifier verifier = new FileVerifier(blocks, downloader.listPreviousFiles(), faults);
         List<StoredFile> files = ConcurrentTasks.mapAll(
-                        List.copyOf(new TreeMap<>(sessions.getReports()).entrySet()), report -> {
-                            String node = report.getKey();
-                            List<StoredFile> nodeFiles =
-                                    downloadFiles(node, capturesByNode.getOrDefault(node, List.of()));
-                            verifier.verifyFiles(node, report.getValue().fragments(), nodeFiles);
+                        List.copyOf(sessions.getReports().keySet()), node -> {
+                            List<Capture> captures = capturesByNode.getOrDefault(node, List.of());
+                            List<StoredFile> nodeFiles = downloadFiles(node, captures);
+                            verifier.verifyFiles(
+                                    node,
+                                    captures.stream()
+                                            .flatMap(capture -> capture.replicas().stream())
+                                            .toList(),
+                                    nodeFiles);
                             return nodeFiles;
                         })
                 .stream()

@@ -48,8 +48,13 @@ final class BackupMethods {
 
     record CaptureRequest(long sessionId, List<FragmentId> fragments, List<PartitionEntry> partitions) {}
 
-    /** {@code fenceVersionsByTable} has the membership version of the last fence in the captured partitions. */
-    record Capture(List<SourceFile> files, List<PausedStream> pausedStreams, Map<String, Long> fenceVersionsByTable) {}
+    /** {@code fenceVersionsByTable} has the membership version of the last fence in the captured partitions, and
+     * {@code replicas} the status of the captured replicas at that moment. */
+    record Capture(
+            List<SourceFile> files,
+            List<FragmentStatus> replicas,
+            List<PausedStream> pausedStreams,
+            Map<String, Long> fenceVersionsByTable) {}
 
     record PausedStream(String table, String name) {}
 

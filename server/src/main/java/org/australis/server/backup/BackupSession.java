@@ -19,6 +19,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.ingest.RetainedCopy;
 import org.australis.node.ClusterNode;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.source.LogPosition;
 import org.australis.runtime.FileSnapshot;
 import org.australis.runtime.ProcessEnvironment;
@@ -112,6 +113,10 @@ final class BackupSession {
                     RetainedCopy::isDurableFile));
         }
         Map<String, String> restoredPaths = listFiles(directories);
+        List<FragmentStatus> replicas = node.listFragmentStatuses().stream()
+                .filter(status -> request.fragments()
+                        .contains(new FragmentId(status.queryId(), status.stage(), status.partition())))
+                .toList();
         CompletableFuture<List<SourceFile>> files = process.takeSnapshot(List.copyOf(restoredPaths.keySet()))
                 .thenCompose(snapshot -> {
                     int snapshotIndex = snapshots.size();
@@ -119,7 +124,7 @@ final class BackupSession {
                     return runBlocking(() -> describeFiles(snapshot, snapshotIndex, restoredPaths));
                 });
         pendingCaptures = CompletableFuture.allOf(pendingCaptures, files);
-        return files.thenApply(list -> new Capture(list, pausedStreams, fenceVersionsByTable));
+        return files.thenApply(list -> new Capture(list, replicas, pausedStreams, fenceVersionsByTable));
     }
 
     void resumeTrimming() {

@@ -17,9 +17,8 @@ final class CopyFaults {
         failureCountsByNode.merge(node, 1, Integer::sum);
     }
 
-    /** Returns false if the damage was known. */
-    boolean recordDamage(String node, String path) {
-        return damagedFiles.add(new DamagedFile(node, path));
+    void recordDamage(String node, String path) {
+        damagedFiles.add(new DamagedFile(node, path));
     }
 
     /** Orders the nodes that have a copy of {@code directory}: intact copies first, and then by the failures of their nodes. */

@@ -1,11 +1,13 @@
 package org.australis.server.backup;
 
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
-import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.feed.OutputFiles;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
@@ -26,60 +28,71 @@ final class FileVerifier {
         this.faults = faults;
     }
 
-    /** Throws UNAVAILABLE unless {@code files} can be used. {@code replicas} is what {@code node} reported before the captures. */
+    /** Throws UNAVAILABLE unless {@code files} can be used. {@code replicas} has the status of each captured replica of {@code node}. */
     void verifyFiles(String node, List<FragmentStatus> replicas, List<StoredFile> files) {
-        List<String> refusedPaths = new ArrayList<>();
-        for (StoredFile file : files) {
-            if (RecordFile.isIntact(new StoredFileReader(blocks, file))) {
-                continue;
-            }
-            String directory = file.path().substring(0, file.path().lastIndexOf('/') + 1);
-            if (!directory.endsWith("/stable/")) {
-                faults.recordDamage(node, file.path());
-                refusedPaths.add(file.path());
-                continue;
-            }
-            List<Span> lostSpans = findLostSpans(directory, replicas, files);
-            // A replica with known damage is selected again only if all have damage.
+        Set<StoredFile> damagedFiles = files.stream()
+                .filter(file -> !RecordFile.isIntact(new StoredFileReader(blocks, file)))
+                .collect(Collectors.toSet());
+        Set<String> refusedPaths = new TreeSet<>();
+        Set<String> logDirectories = new HashSet<>();
+        for (FragmentStatus replica : replicas) {
+            String directory = new FragmentId(replica.queryId(), replica.stage(), replica.partition()).toDirectory()
+                    + "/output-0/stable";
+            logDirectories.add(directory);
+            List<StoredFile> logFiles = selectFiles(files, directory);
+            List<Span> lostSpans = findLostSpans(replica, findIntactSpans(logFiles, damagedFiles));
+            // A gap without a damaged file may be permanent. A replica with known damage is selected again only if all
+            // have damage.
             if (!lostSpans.isEmpty()
-                    && (faults.recordDamage(node, file.path()) || isInPreviousBackup(directory, lostSpans))) {
-                refusedPaths.add(file.path());
+                    && ((logFiles.stream().anyMatch(damagedFiles::contains) && !faults.hasDamage(node, directory))
+                            || isInPreviousBackup(directory, lostSpans))) {
+                refusedPaths.add(directory + "/");
             }
         }
+        // A status has only the span of the first output.
+        damagedFiles.stream()
+                .map(StoredFile::path)
+                .filter(path -> !logDirectories.contains(getDirectory(path))
+                        && !(path.contains("/stable/") && faults.hasDamage(node, getDirectory(path))))
+                .forEach(refusedPaths::add);
         if (!refusedPaths.isEmpty()) {
+            refusedPaths.forEach(path -> faults.recordDamage(node, path));
             throw BackupMethods.createRetryError(node + " has damage in " + String.join(", ", refusedPaths));
         }
     }
 
-    /** Returns the spans that a replica would lack after a restore of {@code files}. It computes those after its checkpoint again. */
-    private List<Span> findLostSpans(String directory, List<FragmentStatus> replicas, List<StoredFile> files) {
-        FragmentStatus replica = replicas.stream()
-                .filter(status -> directory.startsWith(
-                        new FragmentId(status.queryId(), status.stage(), status.partition()).toDirectory() + "/"))
-                .findFirst()
-                .orElseThrow();
-        SpanSet intactSpans = findIntactSpans(directory, files);
+    /** Returns the spans that {@code replica} would lack after a restore. It computes those after its checkpoint again. */
+    private static List<Span> findLostSpans(FragmentStatus replica, SpanSet intactSpans) {
         Span last = intactSpans.findLast();
-        // The status has only the start of the first output.
-        return intactSpans.findGaps(
-                directory.endsWith("/output-0/stable/") ? replica.retainedFrom() : Timestamps.BEGINNING,
-                last == null ? replica.checkpointTime() : Math.max(replica.checkpointTime(), last.to()));
+        long end = last == null ? replica.checkpointTime() : Math.max(replica.checkpointTime(), last.to());
+        return intactSpans.findGaps(replica.retainedFrom(), Math.max(replica.retainedFrom(), end));
     }
 
     private boolean isInPreviousBackup(String directory, List<Span> spans) {
-        SpanSet previousSpans = findIntactSpans(directory, previousFiles);
+        List<StoredFile> files = selectFiles(previousFiles, directory).stream()
+                .filter(file -> file.blockHashes().stream().allMatch(blocks::hasIntactBlock))
+                .toList();
+        SpanSet previousSpans = findIntactSpans(files, Set.copyOf(files));
         return spans.stream()
                 .anyMatch(
                         span -> !previousSpans.intersect(span.from(), span.to()).isEmpty());
     }
 
-    private SpanSet findIntactSpans(String directory, List<StoredFile> files) {
+    /** Only the files that are not in {@code suspectFiles} are known to be intact. */
+    private SpanSet findIntactSpans(List<StoredFile> files, Set<StoredFile> suspectFiles) {
         SpanSet spans = new SpanSet();
-        for (StoredFile file : files) {
-            if (file.path().startsWith(directory) && file.blockHashes().stream().allMatch(blocks::hasIntactBlock)) {
-                OutputFiles.collectIntactSpans(new StoredFileReader(blocks, file), file.path(), spans);
-            }
-        }
+        files.forEach(file -> OutputFiles.collectIntactSpans(
+                new StoredFileReader(blocks, file), file.path(), !suspectFiles.contains(file), spans));
         return spans;
+    }
+
+    private static List<StoredFile> selectFiles(List<StoredFile> files, String directory) {
+        return files.stream()
+                .filter(file -> file.path().startsWith(directory + "/"))
+                .toList();
+    }
+
+    private static String getDirectory(String path) {
+        return path.substring(0, path.lastIndexOf('/'));
     }
 }

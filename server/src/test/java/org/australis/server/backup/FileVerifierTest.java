@@ -63,8 +63,27 @@ class FileVerifierTest {
         List<StoredFile> files = List.of(storeFile(name, 0, 3, damagedTime));
 
         for (int attempt = 0; attempt < 3; attempt++) {
-            assertThatThrownBy(() -> verifyFiles(previous, files)).hasMessageContaining(name);
+            assertThatThrownBy(() -> verifyFiles(previous, files)).hasMessageContaining(DIRECTORY);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void missingOrEmptyFileNeverReplacesItsIntactCopy(boolean isEmpty) {
+        List<StoredFile> previous = List.of(storeFile(OPEN_NAME, 0, 3, NO_DAMAGE));
+        List<StoredFile> files =
+                isEmpty ? List.of(new StoredFile(DIRECTORY + SEALED_NAME, 0, "", List.of())) : List.of();
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThatThrownBy(() -> verifyFiles(previous, files)).hasMessageContaining(DIRECTORY);
+        }
+    }
+
+    @Test
+    void gapThatThePreviousBackupHasTooIsTaken() {
+        List<StoredFile> files = List.of(storeFile("000000000000_1_3.log", 1, 3, NO_DAMAGE));
+
+        assertThatCode(() -> verifyFiles(files, files)).doesNotThrowAnyException();
     }
 
     @Test
