@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.ingest.log.LogGap;
 import org.australis.ingest.replication.CopyState;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.state.PartitionState;
@@ -55,6 +56,11 @@ public final class RetainedCopy {
 
     public long getRetainedFrom() {
         return member.getStore().getView().getRetainedFrom();
+    }
+
+    /** Returns the entries that the log lacks, including the trimmed ones. */
+    public List<LogGap> getGaps() {
+        return member.getStore().getLog().getGaps();
     }
 
     public LogPosition getLastPosition() {

@@ -56,8 +56,8 @@ final class ChunkDirectory {
         for (String name : storage.list(path)) {
             if (name.endsWith(TEMPORARY_SUFFIX)) {
                 storage.delete(path + "/" + name);
-            } else if (name.matches("[0-9]{19}\\" + SUFFIX)) {
-                starts.add(Long.parseLong(name.replace(SUFFIX, "")));
+            } else if (parseFirstIndex(name) >= 0) {
+                starts.add(parseFirstIndex(name));
             }
         }
         List<Chunk> chunks = new ArrayList<>();
@@ -333,5 +333,10 @@ final class ChunkDirectory {
         return earlierChunks.getLast().getEndIndex() == firstIndex
                 ? earlierChunks.getLast().computeRowsEnd()
                 : Timestamps.END;
+    }
+
+    /** Returns the first index of the chunk with the file name {@code name}, or -1 if that is no name of a chunk. */
+    static long parseFirstIndex(String name) {
+        return name.matches("[0-9]{19}\\" + SUFFIX) ? Long.parseLong(name.replace(SUFFIX, "")) : -1;
     }
 }

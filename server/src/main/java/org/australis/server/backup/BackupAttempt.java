@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.australis.catalog.CatalogImage;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
@@ -74,6 +75,13 @@ final class BackupAttempt {
         List<StoredFile> files = ConcurrentTasks.mapAll(
                         List.copyOf(sessions.getReports().keySet()), node -> {
                             List<Capture> captures = capturesByNode.getOrDefault(node, List.of());
+                            captures.stream()
+                                    .flatMap(capture -> capture.gaps().stream())
+                                    .filter(gap -> gap.gap().rowsEnd()
+                                            > TrimLimitEntry.findLimit(
+                                                    catalog.image().state(),
+                                                    gap.partition().table()))
+                                    .forEach(gap -> verifier.verifyGap(node, gap));
                             List<StoredFile> nodeFiles = downloadFiles(node, captures);
                             verifier.verifyFiles(
                                     node,

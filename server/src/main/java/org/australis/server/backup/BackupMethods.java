@@ -3,8 +3,10 @@ package org.australis.server.backup;
 import java.util.List;
 import java.util.Map;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.AustralisException;
 import org.australis.dataflow.deployment.FragmentId;
+import org.australis.ingest.log.LogGap;
 import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.security.Permission;
@@ -53,8 +55,11 @@ final class BackupMethods {
     record Capture(
             List<SourceFile> files,
             List<FragmentStatus> replicas,
+            List<PartitionGap> gaps,
             List<PausedStream> pausedStreams,
             Map<String, Long> fenceVersionsByTable) {}
+
+    record PartitionGap(PartitionId partition, LogGap gap) {}
 
     record PausedStream(String table, String name) {}
 

@@ -29,6 +29,7 @@ import org.australis.server.backup.BackupMethods.Capture;
 import org.australis.server.backup.BackupMethods.CaptureRequest;
 import org.australis.server.backup.BackupMethods.FileId;
 import org.australis.server.backup.BackupMethods.NodeReport;
+import org.australis.server.backup.BackupMethods.PartitionGap;
 import org.australis.server.backup.BackupMethods.PausedStream;
 import org.australis.server.backup.BackupMethods.SourceFile;
 import org.australis.transport.Endpoint;
@@ -96,6 +97,7 @@ final class BackupSession {
     CompletableFuture<Capture> captureFiles(CaptureRequest request) {
         List<SourceDirectory> directories = new ArrayList<>();
         List<PausedStream> pausedStreams = new ArrayList<>();
+        List<PartitionGap> gaps = new ArrayList<>();
         Map<String, Long> fenceVersionsByTable = new TreeMap<>();
         for (FragmentId id : request.fragments()) {
             directories.add(new SourceDirectory(id.toDirectory(), id.toDirectory(), FRAGMENT_FILE.asMatchPredicate()));
@@ -104,6 +106,7 @@ final class BackupSession {
             RetainedCopy copy = getCompleteCopy(entry);
             capturedPositions.put(copy, copy.getLastPosition());
             fenceVersionsByTable.merge(entry.id().table(), copy.getFenceVersion(), Math::max);
+            copy.getGaps().forEach(gap -> gaps.add(new PartitionGap(entry.id(), gap)));
             copy.listPausedStreams()
                     .forEach(name ->
                             pausedStreams.add(new PausedStream(entry.id().table(), name)));
@@ -124,7 +127,7 @@ final class BackupSession {
                     return runBlocking(() -> describeFiles(snapshot, snapshotIndex, restoredPaths));
                 });
         pendingCaptures = CompletableFuture.allOf(pendingCaptures, files);
-        return files.thenApply(list -> new Capture(list, replicas, pausedStreams, fenceVersionsByTable));
+        return files.thenApply(list -> new Capture(list, replicas, gaps, pausedStreams, fenceVersionsByTable));
     }
 
     void resumeTrimming() {

@@ -10,7 +10,10 @@ import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.feed.OutputFiles;
+import org.australis.ingest.RetainedCopy;
+import org.australis.ingest.log.ChunkFiles;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.server.backup.BackupMethods.PartitionGap;
 import org.australis.server.backup.Manifest.StoredFile;
 
 /**
@@ -61,6 +64,17 @@ final class FileVerifier {
         }
     }
 
+    /** Throws UNAVAILABLE if the previous backup has an entry of {@code lost}, which has not expired. */
+    void verifyGap(String node, PartitionGap lost) {
+        String directory = RetainedCopy.formatRestoredDirectory(lost.partition());
+        if (selectPreviousFiles(directory + "/log").stream()
+                .anyMatch(file -> ChunkFiles.hasEntryOf(new StoredFileReader(blocks, file), file.path(), lost.gap()))) {
+            faults.recordDamage(node, directory + "/");
+            throw BackupMethods.createRetryError(node + " has lost entries of ingest partition " + lost.partition()
+                    + " that the previous backup has; use another directory to keep those");
+        }
+    }
+
     /** Returns the spans that {@code replica} would lack after a restore. It computes those after its checkpoint again. */
     private static List<Span> findLostSpans(FragmentStatus replica, SpanSet intactSpans) {
         Span last = intactSpans.findLast();
@@ -69,13 +83,17 @@ final class FileVerifier {
     }
 
     private boolean isInPreviousBackup(String directory, List<Span> spans) {
-        List<StoredFile> files = selectFiles(previousFiles, directory).stream()
-                .filter(file -> file.blockHashes().stream().allMatch(blocks::hasIntactBlock))
-                .toList();
+        List<StoredFile> files = selectPreviousFiles(directory);
         SpanSet previousSpans = findIntactSpans(files, Set.copyOf(files));
         return spans.stream()
                 .anyMatch(
                         span -> !previousSpans.intersect(span.from(), span.to()).isEmpty());
+    }
+
+    private List<StoredFile> selectPreviousFiles(String directory) {
+        return selectFiles(previousFiles, directory).stream()
+                .filter(file -> file.blockHashes().stream().allMatch(blocks::hasIntactBlock))
+                .toList();
     }
 
     /** Only the files that are not in {@code suspectFiles} are known to be intact. */

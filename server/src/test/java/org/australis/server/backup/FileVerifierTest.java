@@ -1,19 +1,25 @@
 package org.australis.server.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.wire.WireWriter;
 import org.australis.dataflow.feed.Segment;
+import org.australis.ingest.RetainedCopy;
+import org.australis.ingest.log.LogGap;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.feed.FeedState;
+import org.australis.server.backup.BackupMethods.PartitionGap;
 import org.australis.server.backup.Manifest.StoredFile;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
@@ -106,6 +112,25 @@ class FileVerifierTest {
         assertThatCode(() -> verifyFiles(previous, files)).doesNotThrowAnyException();
     }
 
+    /** The previous backup has a sealed chunk with the entries 5 to 7. */
+    @ParameterizedTest
+    @CsvSource({"1, 5, false", "1, 6, true", "6, 7, true", "7, 12, true", "8, 12, false"})
+    void lostEntriesAreRefusedIfThePreviousBackupHasOne(long firstIndex, long endIndex, boolean isRefused) {
+        PartitionId partition = new PartitionId("t", "r1");
+        String path = RetainedCopy.formatRestoredDirectory(partition) + "/log/0000000000000000005.log";
+        RecordFile records = RecordFile.open(storage, path, FileFormats.INGEST_LOG);
+        // A header, three entries, and the index.
+        List.of(5, 1, 1, 1, 0xFF).forEach(tag -> records.append(new byte[] {tag.byteValue()}));
+        records.close();
+        FileVerifier verifier =
+                new FileVerifier(new BlockStore(backupDirectory), List.of(storeBytes(path, readBytes(path))), faults);
+
+        Throwable error = catchThrowable(
+                () -> verifier.verifyGap("n0", new PartitionGap(partition, new LogGap(firstIndex, endIndex, 0))));
+
+        assertThat(error == null ? "" : error.getMessage()).matches(isRefused ? ".*has lost entries.*" : "");
+    }
+
     private static Storage createStorage() {
         SimulatedProcess process = new SimulatedWorld(1).addProcess("n0", "r1");
         process.start(_ -> {});
@@ -128,16 +153,25 @@ class FileVerifierTest {
             records.append(payload.toChunks());
             damagedEnd = time == damagedTime ? records.size() : damagedEnd;
         }
-        byte[] bytes = new byte[Math.toIntExact(records.size())];
         records.close();
-        Storage.File file = storage.open(name);
-        file.read(0, bytes, 0, bytes.length);
-        file.close();
+        byte[] bytes = readBytes(name);
         if (damagedTime != NO_DAMAGE) {
             bytes[Math.toIntExact(damagedEnd - 1)] ^= 1;
         }
+        return storeBytes(DIRECTORY + name, bytes);
+    }
+
+    private byte[] readBytes(String path) {
+        Storage.File file = storage.open(path);
+        byte[] bytes = new byte[Math.toIntExact(file.size())];
+        file.read(0, bytes, 0, bytes.length);
+        file.close();
+        return bytes;
+    }
+
+    private StoredFile storeBytes(String path, byte[] bytes) {
         String hash = BlockStore.computeHash(bytes);
         new BlockStore(backupDirectory).writeBlock(hash, bytes);
-        return new StoredFile(DIRECTORY + name, bytes.length, hash, List.of(hash));
+        return new StoredFile(path, bytes.length, hash, List.of(hash));
     }
 }
