@@ -89,12 +89,12 @@ final class Backup {
             appendTask.scheduleSteps();
         }
         replica.append(append.entry(), null, originNanos);
-        queueNanos = Math.max(
-                0, Timestamps.subtract(session.getFrameAgeNanos(), peers.getFrameAgeNanos(session.getPeerName())));
+        measureQueueDelay(session);
         replica.syncLog(acknowledgeTask);
     }
 
-    void handleBlock(EntryBlock block) {
+    /** {@code sender} is the session of the round or of a stripe. */
+    void handleBlock(Session sender, EntryBlock block) {
         if (closed) {
             return;
         }
@@ -102,6 +102,7 @@ final class Backup {
             inbox = new BlockInbox(replica.endpoint.capacities(), replica.transferMemory);
         }
         inbox.addBlock(block);
+        measureQueueDelay(sender);
         appendTask.scheduleSteps();
     }
 
@@ -135,6 +136,12 @@ final class Backup {
     void close() {
         closed = true;
         closeInbox();
+    }
+
+    /** Call it for each entry or block that arrives, since the primary's window follows the last result for as long as it is repeated. */
+    private void measureQueueDelay(Session sender) {
+        queueNanos = Math.max(
+                0, Timestamps.subtract(sender.getFrameAgeNanos(), peers.getFrameAgeNanos(sender.getPeerName())));
     }
 
     private void closeInbox() {

@@ -209,7 +209,7 @@ sealed interface PeerMessage {
     /**
      * The backup has synced the entries up to {@code index}.
      *
-     * @param queueNanos by how much the primary's heartbeats had overtaken the last entry that arrived
+     * @param queueNanos by how much the primary's heartbeats had overtaken the last entry or block that arrived
      */
     record Acknowledge(Round round, long index, long queueNanos) implements PeerMessage {
         @Override
