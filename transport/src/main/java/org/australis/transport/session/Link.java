@@ -33,6 +33,9 @@ final class Link {
 
     static final int MAX_CLIENT_SESSION_COUNT = 4096;
 
+    /** {@code isPeerBehind} says that received frames waited for the sender's event loop. */
+    private record Header(long sendTime, boolean isPeerBehind) {}
+
     private final SessionMessenger messenger;
     private final long id;
     private final boolean isTunnelOnly;
@@ -321,10 +324,9 @@ final class Link {
             switch (type) {
                 case DATA -> readData(path, reader);
                 case REFUSAL -> readRefusal(path, reader, Objects.requireNonNull(dialer));
-                case PROBE -> {
-                    readHeader(path, reader);
-                    paths.answerProbe(path);
-                }
+                case PROBE ->
+                    paths.answerProbe(
+                            path, readHeader(path, reader).isPeerBehind() || messenger.getReadDelayNanos() > 0);
                 case PROBE_ANSWER -> {
                     readHeader(path, reader);
                     if (paths.recordAnswer(path, getState())) {
@@ -420,7 +422,7 @@ final class Link {
     private void readData(Path path, WireReader reader) {
         // The first frame is answered at once, so that both sides learn the round trip.
         boolean isFirst = !hasReceivedFrame;
-        long sendTime = readHeader(path, reader);
+        long sendTime = readHeader(path, reader).sendTime();
         boolean isNew = writer.recordReceipt(reader.readInt(), reader.remaining());
         if (dialer == null) {
             paths.followDataFrame(path, sendTime);
@@ -436,8 +438,8 @@ final class Link {
         }
     }
 
-    /** Reads up to the sequence number, and returns the frame's send time. */
-    private long readHeader(Path path, WireReader reader) {
+    /** Reads up to the sequence number. */
+    private Header readHeader(Path path, WireReader reader) {
         long sendTime = reader.readLong();
         long echo = reader.readLong();
         if (sendTime > newestSendTime) {
@@ -454,7 +456,7 @@ final class Link {
             paths.recordAcknowledgement();
         }
         hasReceivedFrame = true;
-        return sendTime;
+        return new Header(sendTime, isPeerBehind);
     }
 
     private void readRecord(WireReader reader) {

@@ -122,10 +122,10 @@ final class PathSelector {
 
     /**
      * On the acceptor, answers a probe. A relayed one also fetches the lost frames, which saves a round trip, unless a delay of
-     * this process has caused it.
+     * this process has caused it. With {@code isEitherBehind} in reading, the frames or their acknowledgements may only be waiting.
      */
-    void answerProbe(Path path) {
-        if (path.isRelayed() && !writer.hasRecentlyFallenSilent()) {
+    void answerProbe(Path path, boolean isEitherBehind) {
+        if (path.isRelayed() && !isEitherBehind && !writer.hasRecentlyFallenSilent()) {
             writer.resendFrames(path);
         }
         writer.sendHeader(path, FrameType.PROBE_ANSWER);

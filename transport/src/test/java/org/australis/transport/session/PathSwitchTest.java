@@ -1,5 +1,6 @@
 package org.australis.transport.session;
 
+import org.australis.testkit.SimulatedHost;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
@@ -152,6 +153,21 @@ class PathSwitchTest {
             world.getProcess("b").resume();
             world.runFor(random.nextInt(5, 100) * MILLISECOND);
         }
+
+        long largeMessageCount = (acceptorEnd.sentCount + dialerEnd.sentCount - sentCount) / 50;
+        assertThat(links.getByteCount() - byteCount).isLessThan(largeMessageCount * 330_000);
+        assertAllMessagesArrive();
+    }
+
+    @Test
+    void dialerThatIsBehindInReadingGetsNoCopiesThroughARelay() {
+        SimulatedHost host = world.createHost(1);
+        world.getProcess("a").assignHost(host);
+        long byteCount = links.getByteCount();
+        long sentCount = acceptorEnd.sentCount + dialerEnd.sentCount;
+        host.setSlowdown(1000);
+        world.runFor(20 * SECOND);
+        host.setSlowdown(1);
 
         long largeMessageCount = (acceptorEnd.sentCount + dialerEnd.sentCount - sentCount) / 50;
         assertThat(links.getByteCount() - byteCount).isLessThan(largeMessageCount * 330_000);
