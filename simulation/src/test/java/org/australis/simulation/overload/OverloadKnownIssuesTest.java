@@ -14,7 +14,7 @@ class OverloadKnownIssuesTest {
     @Test
     @ExpectedToFail(value = "N842", withExceptions = AssertionError.class)
     void wanTrafficStaysWithinItsBudgetInACpuShortage() {
-        assertChecksPass(118, Trigger.SLOW_CPU, Budget.LIVE_WAN);
+        assertChecksPass(114, Trigger.COLD_START, Budget.LIVE_WAN);
     }
 
     @Test

@@ -97,6 +97,20 @@ class OverloadLatenessTest {
     }
 
     @Test
+    @ExpectedToFail(value = "N816", withExceptions = AssertionError.class)
+    void liveOutputMeetsItsBoundAfterABurst() {
+        startCluster(SCENARIO, 0.7);
+        CostScales scales = cluster.getScales();
+        // Each row stands for five.
+        cluster.setScales(new CostScales(5 * scales.rowScale(), scales.stepScale(), scales.otherScale()));
+        simulation.runFor(15 * SECOND);
+        cluster.setScales(scales);
+        simulation.runFor(MAX_DELAY_NANOS);
+
+        assertThat(measureWorstLag(5)).isLessThanOrEqualTo(MAX_DELAY_NANOS);
+    }
+
+    @Test
     @ExpectedToFail(value = "K34", withExceptions = AssertionError.class)
     void busyFragmentsMeetTheirDeadlines() {
         startCluster(SCENARIO, 0.7);

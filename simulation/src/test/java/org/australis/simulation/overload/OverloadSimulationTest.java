@@ -50,6 +50,13 @@ class OverloadSimulationTest {
                 .isEmpty();
     }
 
+    /** The excluded check is N460. */
+    @Test
+    void slowNodesGetNoCopiesOfTheirFramesThroughRelays() {
+        assertThat(measureOverload(118, 70, Trigger.SLOW_CPU).listFailedChecks())
+                .isSubsetOf(Budget.SPAN_COMPUTATIONS);
+    }
+
     /** The two excluded checks are K20, which {@link OverloadLatenessTest} shows with this seed. */
     @Test
     void saturatedClusterLosesNothingAnswersStatementsAndNamesTheOverload() {
