@@ -8,8 +8,8 @@ Status: open for the WAN traffic. The recovery time and the heap are [fixed](../
 - **Cause.** Read, not measured: where both replicas of a stage run one tree, each consumer gets every event twice, beside the stable output. While the CPU is short, a tree also takes time from the stable lanes
   until the head finds the correction diverging, which takes 9 s or more.
 - **Fix.** The journal entry lists two failed attempts. Taking a tree's events from one replica has not been tried.
-- **What remains.** `soak 118 1 --overload 70 --triggers SLOW_CPU` sends 1.59 times the healthy bytes. In a trace of an earlier build, the spare members' reports and relayed frames made up most of the excess.
-- **Test.** `OverloadSimulationTest` requires every budget of its seeds. `OverloadKnownIssuesTest.wanTrafficStaysWithinItsBudgetInACpuShortage` runs seed 118 and is expected to fail.
+- **What remains.** `soak 114 1 --overload 70 --triggers COLD_START` sends 1.4 times the healthy bytes. See below.
+- **Test.** `OverloadSimulationTest` requires every budget of its seeds. `OverloadKnownIssuesTest.wanTrafficStaysWithinItsBudgetInACpuShortage` runs seed 114 and is expected to fail.
 
 ## Traced
 
@@ -25,3 +25,15 @@ and the later stages are not. Single runs, in seconds until recovery:
 | In the code: trees pause when the correction diverges. A later build, with another schedule. | 30.1 | Not run | Not run | Over 82 |
 
 A change of schedule alone moves a seed by a factor of two, so the table ranks nothing. The second needs the last stage's lateness, which `Demand` does not carry. The third was not measured in a real storm, where the slower replay protects live rows.
+
+## The bytes by sender
+
+A count of the WAN bytes in seed 118, during its CPU shortage, had two causes. Neither was the trees.
+
+| Cause | kB/s, against 172 when healthy | Fix |
+|---|---|---|
+| A node that was behind in reading probed its standby tunnels, and each probe fetched all unacknowledged frames | 49, with the relays' forwarding | A probe fetches nothing while either end is behind in reading. |
+| Commits are late, so readers search: spare members announce spans and progress, and substitutes push rows | 39 | None. Without those reports, a member that is left behind would not be found. |
+
+With the fix, seed 118 went from 1.47 to 1.25 times the healthy bytes. In a real partial split, a node that is behind in reading gets the lost frames one relayed round trip later.
+The tests are `PathSwitchTest.dialerThatIsBehindInReadingGetsNoCopiesThroughARelay` and `OverloadSimulationTest.slowNodesGetNoCopiesOfTheirFramesThroughRelays`.
