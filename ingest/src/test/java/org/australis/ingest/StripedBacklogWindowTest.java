@@ -9,8 +9,8 @@ import static org.australis.ingest.TestSite.TICK;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.australis.core.batch.RowHash;
-import org.australis.core.time.Timestamps;
 import org.australis.core.io.Capacities;
+import org.australis.core.time.Timestamps;
 import org.junit.jupiter.api.Test;
 
 /** N816: live input exceeds the credit of the replication stream, so the primary keeps sending blocks on stripes. */
@@ -57,7 +57,8 @@ class StripedBacklogWindowTest {
         long[] values = new long[4 * rowCount];
         for (int row = 0; row < rowCount; row++) {
             values[4 * row] = from + row * (TICK / rowCount);
-            values[4 * row + 1] = Long.parseLong(IngestCluster.listStreamNames(siteIndex).getFirst());
+            values[4 * row + 1] =
+                    Long.parseLong(IngestCluster.listStreamNames(siteIndex).getFirst());
             values[4 * row + 2] = siteIndex;
             values[4 * row + 3] = RowHash.mix(from + row);
         }

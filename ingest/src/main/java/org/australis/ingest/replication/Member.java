@@ -350,7 +350,8 @@ public final class Member {
                 runInRound(
                         append.round(),
                         role -> role.handleAppend(append, Replica.toLocalOrigin(session, append.originNanos())));
-            case PeerMessage.Block block -> runInRound(block.round(), role -> role.handleBlock(session, block.entries()));
+            case PeerMessage.Block block ->
+                runInRound(block.round(), role -> role.handleBlock(session, block.entries()));
             case PeerMessage.Commit commit -> runInRound(commit.round(), role -> role.handleCommit(commit));
             case PeerMessage.Install install ->
                 runInRound(install.round(), role -> {

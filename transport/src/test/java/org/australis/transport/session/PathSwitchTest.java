@@ -1,6 +1,5 @@
 package org.australis.transport.session;
 
-import org.australis.testkit.SimulatedHost;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.australis.core.io.Timeouts;
 import org.australis.core.wire.WireReader;
+import org.australis.testkit.SimulatedHost;
 import org.australis.testkit.SimulatedNetwork;
 import org.australis.testkit.SimulatedWorld;
 import org.australis.transport.Endpoint;
