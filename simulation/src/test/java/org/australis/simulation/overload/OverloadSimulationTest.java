@@ -50,11 +50,12 @@ class OverloadSimulationTest {
                 .isEmpty();
     }
 
-    /** The excluded check is N460. */
+    /** The fourth computation of a span is N460. */
     @Test
     void slowNodesGetNoCopiesOfTheirFramesThroughRelays() {
-        assertThat(measureOverload(118, 70, Trigger.SLOW_CPU).listFailedChecks())
-                .isSubsetOf(Budget.SPAN_COMPUTATIONS);
+        OverloadResult result = measureOverload(118, 70, Trigger.SLOW_CPU);
+        assertThat(result.listFailedChecks()).isSubsetOf(Budget.SPAN_COMPUTATIONS);
+        assertThat(result.getMeasurement(Budget.SPAN_COMPUTATIONS).value()).isLessThanOrEqualTo(4);
     }
 
     /** The two excluded checks are K20, which {@link OverloadLatenessTest} shows with this seed. */
