@@ -28,7 +28,7 @@ final class AgentFaultScenario implements AutoCloseable {
     private static final int MAX_LAG_MILLIS = 700;
     private static final int INCIDENT_STEP_INDEX = STEP_COUNT / 2;
     private static final String EXPECTED_ERRORS =
-            "was truncated or rewritten|cannot listen|created again|no longer has the records|topic '\\w+' does not exist|is compacted";
+            "was truncated or rewritten|cannot listen|created again|no longer has the records|topic '\\w+' does not exist";
     /** A topic that begins with a late row counts as repeated input. */
     private static final String OVERLAP_ERRORS = "--on-overlap";
 
@@ -351,7 +351,8 @@ final class AgentFaultScenario implements AutoCloseable {
                         .as("the error of an agent with exit code %s", agent.waitForExit())
                         .containsPattern(EXPECTED_ERRORS + "|" + BAD_ROW_ERRORS
                                 + (boundary == Boundary.CLOCK && input.comparesEarlyRows() ? "|" + OVERLAP_ERRORS : "")
-                                + (input.resetsConnections() ? "|Connection reset" : ""));
+                                + (input.resetsConnections() ? "|Connection reset" : "")
+                                + (incident instanceof AgentIncident.CompactedTopic ? "|is compacted" : ""));
                 continuesOverlaps |= error.contains(OVERLAP_ERRORS);
                 skipsBadRows |= input.isReplayable()
                         && Pattern.compile(BAD_ROW_ERRORS).matcher(error).find();

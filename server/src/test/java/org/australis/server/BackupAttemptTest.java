@@ -158,6 +158,29 @@ class BackupAttemptTest {
     }
 
     @Test
+    void damagedRecordReplacesThePreviousBackupOnlyAfterItsRepair() throws Exception {
+        ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 1);
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            createQuery(cluster);
+            sendRows(cluster);
+            waitForCheckpoints(cluster);
+            takeBackup(cluster, _ -> {});
+            Path dataDirectory = clusterDirectory.getDataDirectory("n0");
+            Path outputDirectory = findFile(dataDirectory, ".*/output-0/stable").orElseThrow();
+            damageFile(outputDirectory, ".*\\.log");
+
+            try {
+                takeBackup(cluster, _ -> {}, Duration.ofSeconds(8));
+            } catch (AustralisException _) {
+                // The node has not repaired the block within the timeout.
+                return;
+            }
+
+            assertThat(outputDirectory.toFile().list()).anyMatch(name -> name.matches("0+[1-9][_.].*"));
+        }
+    }
+
+    @Test
     void repairedRecordIsTakenWhileItsPeerIsDown() throws Exception {
         ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 3);
         try (TestCluster cluster = new TestCluster(clusterDirectory)) {

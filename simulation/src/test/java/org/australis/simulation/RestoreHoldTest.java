@@ -69,6 +69,22 @@ class RestoreHoldTest {
     }
 
     @Test
+    void revokedTokenOfTheDirectoryDoesNotReleaseAnUndeclaredRestore() {
+        createOperatorTokenAndBackups();
+        var _ = script.cluster.getAdmin().revokeToken("admin");
+        script.world.runFor(2 * SECOND);
+        restoreNodes(nodes);
+        script.world.runFor(10 * SECOND);
+
+        CompletableFuture<?> release =
+                new AdminClient(script.cluster.createClient("former-admin", "r1")).releaseCluster();
+        script.world.runFor(10 * SECOND);
+
+        assertThat(release).isCompletedExceptionally();
+        assertThat(nodes).noneMatch(this::acceptsToken);
+    }
+
+    @Test
     void revokedTokenOfTheDirectoryNeitherReleasesTheHoldNorOutlastsItsRepeatedRevocation() {
         nodes.forEach(node -> node.getEnvironment()
                 .storage()
