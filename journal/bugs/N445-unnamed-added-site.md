@@ -12,7 +12,8 @@ Status: fixed
 
 ## A site that is added during splits
 
-The last history tester, a model, saw in two random runs that a tentative version omitted a new site for up to 0.6 s and named only other sites (N723). It has no script or test.
+The last history tester, a model, saw in two random runs that a tentative version omitted a new site for up to 0.6 s and named only other sites (N723). It has no script.
+[N940](N940-unknown-site-in-a-split.md) has the fix, and `SiteAddedInSplitTest` fails without it.
 `MissingInputs.merge` may absorb the entry without sites, which stands for unknown streams, into one of the same region.
 
 **Resolution.** The runtime that it occurred in is deleted. A head counts an abandoned span only when it has committed. Test: `ResumedSiteLabelTest`.

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** A repair that runs to the end of time never gets a `RecordEndEntry`, so `RecordRecomputer.isLostRepair` did not replace it when its own output was lost.
 - **Fix.** Such a repair is deleted once no replica has a part of its output. The replicas of the record then request another.
 - **Cost.** A repair that was still running starts again.
-- **Test.** `LifecycleSimulationTest.endedQueryWhoseOutputIsDamagedTwiceHasNoGap`, which runs that seed.
+- **Test.** `RecomputedRecordTest.recordOfClosedStreamsIsRecomputedAgainIfItsFinishedRepairIsLost`. The seed names another run since the workload changed.

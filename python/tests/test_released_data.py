@@ -1,16 +1,19 @@
 """Continues from the alert state that each release has stored. cli/src/test/released-data/generate.py describes it."""
 
+import csv
 import json
 import shutil
 import subprocess
 from pathlib import Path
 
+import pandas as pd
 import pytest
 from local_cluster import REPOSITORY, LocalCluster
 
 import australis
 
 ARCHIVES = sorted((REPOSITORY / "cli/src/test/released-data").glob("*.zip"))
+BRIGHT_SNR = 30
 
 
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.stem)
@@ -34,10 +37,16 @@ def test_alert_state_of_a_release_triggers_no_alert_again(archive: Path, tmp_pat
             cluster.directory, token=(cluster.directory / "admin.token").read_text().strip()
         ) as client:
             alerts = list(client.subscribe_alerts("bright_rows", state_file=tmp_path / "alerts/python.state"))
-            expected_ids = [alert.id for alert in client.subscribe_alerts("bright_rows") if alert.type == "confirmed"]
+            confirmed_alerts = [alert for alert in client.subscribe_alerts("bright_rows") if alert.type == "confirmed"]
     finally:
         cluster.run_command("cluster", "down")
 
+    with (tmp_path / "input/detections.csv").open() as file:
+        bright_rows = [row for row in csv.DictReader(file) if float(row["snr"]) > BRIGHT_SNR]
+    expected_keys = sorted((pd.Timestamp(row["ts"]), int(row["stream_id"])) for row in bright_rows)
+    assert sorted((alert.time, alert.values["stream_id"]) for alert in confirmed_alerts) == expected_keys
+
+    expected_ids = [alert.id for alert in confirmed_alerts]
     changes = [(change["type"], change["id"]) for change in stored_changes]
     changes += [(alert.type, alert.id) for alert in alerts]
     assert sorted(changes) == sorted((change_type, id) for id in expected_ids for change_type in ("new", "confirmed"))

@@ -132,10 +132,7 @@ class RecomputedRecordTest {
     @Test
     void recordIsRecomputedAgainIfItsFinishedRepairIsLost() {
         createQuery(2);
-        // A node scrubs one replica per second, so these delay the deletion of the repair.
-        IntStream.range(0, 20)
-                .forEach(index -> script.cluster.executeSql("CREATE QUERY other_" + index + " WITH (replicas = "
-                        + script.listNodeNames().size() + ") AS SELECT amount FROM markers"));
+        delayDeletionOfRepairs();
         sendSeconds(60);
         script.cluster.executeSql("DROP QUERY q");
         script.world.runFor(15 * SECOND);
@@ -151,6 +148,31 @@ class RecomputedRecordTest {
 
         assertThat(reader.getFailure()).isEqualTo("query q was dropped");
         assertThat(reader.getStableRows()).hasSize(30);
+    }
+
+    /** The repair of such a record ends at the end of time, and so gets no stored end (N504). */
+    @Test
+    void recordOfClosedStreamsIsRecomputedAgainIfItsFinishedRepairIsLost() {
+        createQuery(2);
+        delayDeletionOfRepairs();
+        sendSeconds(60);
+        script.cluster.executeSql("ALTER STREAM '1' INTO readings CLOSE");
+        script.world.runFor(30 * SECOND);
+        damageAllOutputFiles();
+        script.world.runUntil(() -> !listRepairs().isEmpty(), 60 * SECOND);
+        QueryEntry repair = listRepairs().getFirst();
+        assertThat(repair.span().to()).isEqualTo(Timestamps.END);
+        // Before its first checkpoint, a repair would compute its damaged output again by itself.
+        script.world.runFor(12 * SECOND);
+        assertThat(listRepairs()).containsExactly(repair);
+
+        damageAllOutputFiles();
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runFor(60 * SECOND);
+
+        assertThat(reader.getFailure()).isEmpty();
+        assertThat(reader.getFrontier()).isEqualTo(Timestamps.END);
+        assertThat(reader.formatStableValues()).isEqualTo(listExpectedValues(0));
     }
 
     @Test
@@ -202,6 +224,32 @@ class RecomputedRecordTest {
         assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").span().inputFrom())
                 .isBetween(0L, getTrimLimit());
         assertRecordIsCompleteFrom(readGapEnd());
+    }
+
+    /** A node scrubs one replica per second. */
+    private void delayDeletionOfRepairs() {
+        IntStream.range(0, 20)
+                .forEach(index -> script.cluster.executeSql("CREATE QUERY other_" + index + " WITH (replicas = "
+                        + script.listNodeNames().size() + ") AS SELECT amount FROM markers"));
+    }
+
+    private List<QueryEntry> listRepairs() {
+        return script.cluster.getCatalog().list(QueryEntry.KIND).stream()
+                .filter(QueryEntry::isRepair)
+                .toList();
+    }
+
+    /** Damages every block of every output file on the nodes of the record, and restarts them. */
+    private void damageAllOutputFiles() {
+        for (String node : script.cluster.listReplicas("q", -1)) {
+            SimulatedDisk disk = script.world.getProcess(node).getDisk();
+            for (String path : disk.listFiles()) {
+                for (long offset = 64; path.contains("/stable/") && offset < disk.getFileSize(path); offset += 16) {
+                    disk.corruptFile(path, offset);
+                }
+            }
+            script.world.getProcess(node).restart();
+        }
     }
 
     private long getTrimLimit() {

@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class RecordReader implements QueryListener {
     private final List<Row> rows = new ArrayList<>();
     private final List<Row> tentativeRows = new ArrayList<>();
+    private final List<QueryEvent.Tentative> tentativeEvents = new ArrayList<>();
     private final QuerySubscription subscription;
     private Schema schema = Schema.of();
     private long from = Timestamps.END;
     private long frontier = Timestamps.BEGINNING;
-    private int tentativeEventCount;
     private List<MissingInput> lastLabel = List.of();
     private @Nullable AustralisException error;
     private final List<FeedState> states = new ArrayList<>();
@@ -70,7 +70,7 @@ final class RecordReader implements QueryListener {
             frontier = stable.to();
             rows.addAll(Row.listRows(stable.rows(), schema));
         } else if (event instanceof QueryEvent.Tentative tentative) {
-            tentativeEventCount++;
+            tentativeEvents.add(tentative);
             lastLabel = tentative.missing();
             tentativeRows.addAll(Row.listRows(tentative.rows(), schema));
         } else if (event instanceof QueryEvent.Undo undo) {
@@ -113,7 +113,16 @@ final class RecordReader implements QueryListener {
     }
 
     int getTentativeEventCount() {
-        return tentativeEventCount;
+        return tentativeEvents.size();
+    }
+
+    /** Includes those that were undone. */
+    List<QueryEvent.Tentative> getTentativeEvents() {
+        return tentativeEvents;
+    }
+
+    Schema getSchema() {
+        return schema;
     }
 
     String getFailure() {

@@ -47,6 +47,19 @@ class BufferMemoryTest {
         assertThat(cluster.service.getStatistics().spilledBytes()).isZero();
     }
 
+    /** A head that waits for a silent table reads nothing, while the rows of its other table keep arriving. */
+    @Test
+    void unreadRowsSpillUpToHalfTheSizeOfTheHeap() {
+        ScanReader reader = cluster.openReader();
+        List<Row> rows = pushRows(100_000);
+
+        InputStatistics statistics = cluster.service.getStatistics();
+        assertThat(statistics.pushedBytes()).isGreaterThan(3L << 18);
+        assertThat(statistics.spilledBytes()).isBetween(1L << 18, 1L << 19);
+        assertThat(statistics.bufferedBytes()).isLessThanOrEqualTo((1 << 20) / 12);
+        assertThat(cluster.readRows(reader, 0, 5000, true)).isEqualTo(rows.subList(0, 5000));
+    }
+
     @Test
     void recentRowsStayReadableWhileTheDiskIsCongested() {
         ScanReader reader = cluster.openReader();
@@ -87,10 +100,14 @@ class BufferMemoryTest {
         assertThat(InputCluster.listRows(step)).isEqualTo(rows);
     }
 
-    /** Returns the rows, whose times are their indexes. */
     private List<Row> pushRowsBeyondTheMemoryLimit() {
+        return pushRows(10_000);
+    }
+
+    /** Returns the rows, whose times are their indexes. */
+    private List<Row> pushRows(int rowCount) {
         SplittableRandom random = cluster.world.createRandom();
-        List<Row> rows = LongStream.range(0, 10_000)
+        List<Row> rows = LongStream.range(0, rowCount)
                 .mapToObj(time -> new Row(time, 0, random.nextLong()))
                 .toList();
         for (int from = 0; from < rows.size(); from += 1000) {
