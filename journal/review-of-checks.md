@@ -282,3 +282,70 @@ It ran `AgentFaultTest`, `ReleasedDataTest`, `RestoreHoldTest` and `TentativeHis
 | The rest of `AgentFaultTest`; `ListenCommandTest`, `PartitionReaderTest`; the former expected failures of N424, N920 and U16 | Stricter. |
 | `BacklogTransferTest`, `BufferMemoryTest`, `Placement` | As in the section on a15aac9a. |
 | The other tests and the test kit | New signatures, fields, query ids, ports and cases. The new simulated delays are 0 by default. |
+
+## From 341cd51f to 6ee1dcee
+
+Checked by a model that wrote none of these changes. It read the changed and deleted lines of the tests, checkers, planted bugs and models.
+It ran the tests that it changed and seven planted bugs, but no overload seed and no model. Every planted edit matches its file once. Nobody else has checked its restorations and new tests.
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| `AgentFaultScenario` accepts an agent that stops with "is compacted" | Only one incident compacts a topic, but every scenario accepted the error. **Restored** for the others. |
+| `FileVerifierTest` replaces the case of `BackupAttemptTest` with a previous backup | The former case refused a valid backup (N2545). But nothing showed any more that a backup gives its previous files to the verifier. **Restored:** the second backup must fail, or follow the repair. Without those files, it failed in 4 of 5 runs; the scrub can come first. |
+| U28's test declares the restore and reboots | Stricter there, but the former case had no test left. **Restored** as a second test, which passes. |
+| K24's expected failure required an append to return within 1 s. Its replacement requires an error | **Weaker, and accepted.** The event loop waits for 10 s, and the test's clock passes any timeout. Reads have a new expected failure. |
+| `plant_bugs.py` skips a seed that also fails without the bug | **Weaker, and accepted.** A later seed must still fail only with the bug, and the skipped one is printed. The script no longer fails because of it. |
+| `trim-ignores-consumers` names another test; `unopened-copy-counts-as-absent` has 30 seeds instead of 11 | **Accepted.** Both are caught, but the former test and seeds had stopped catching them. |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| `AgentFaultScenario` passes `--on-overlap=continue` only after the agent has asked for it | The same inputs get it. Rows of gap files must now be in named spans. A row may be both recorded and rejected only after the new incident that truncates a topic. CI runs no incident. |
+| `AgentHandoverTest` reads two lines from the pipe | The first is the line feed that the agent now leaves. The hole must contain the lost row, and the rest of U12 has an expected failure. |
+| N248's expected failure and its error test have a second stream | The case of one stream must now pass, with exact values. |
+| `RowProgressTest` calls `creditParsedConnections` | Its bound is tighter. It does not show that the agent makes that call. |
+| `backupThatHasTheFenceOfAStatementHasItsCatalogChange` logs its fence up to 5 times | The loop only establishes the premise. If no backup meets the fence, the statement never runs and the test fails. |
+| `ScriptedCluster.releaseCluster` uses the issued token | The same assertions. Other tests show that the former token is refused. |
+| `NodeProcess` logs only standard error | The JVM's own output goes there too, so it still finds an `OutOfMemoryError`. |
+| `FileVerifierTest` expects the directory in the error, not the file | The error now also covers missing files. |
+| The ingest model has `HAS_FOUNDERS` | Every former case remains with 0. Four cases and a planted bug are new. |
+| `DamagedSoleMemberTest`, `DistantHeadTest`, `PublishTimeoutTest`; the former expected failures of N817, N840, N2303, N2440, U48 and U54 | Stricter. |
+| The other tests | New signatures, fields and cases. |
+
+### The three restorations of the previous section
+
+| Restoration | Verdict |
+|---|---|
+| "Connection reset" | Holds. Only `TlsSender` permits the error, and it no longer makes an agent skip bad rows. |
+| The 65 s of `temporalJoinGetsNewVersionsWhileTheyLag` | Holds. With a lag of 5 s, versions that stop before second 45 now fail it. |
+| The role and the hash in `RestoreHoldTest` | Holds. A second condition could weaken the assertions that no node accepts a token, but a node either returns that token's own principal or throws. |
+
+### New tests
+
+| Test | It fails if |
+|---|---|
+| `RecomputedRecordTest.recordOfClosedStreamsIsRecomputedAgainIfItsFinishedRepairIsLost` | N504's fix is reverted: the reader gets a gap. This is a planted bug. |
+| `SiteAddedInSplitTest`, which checks every version, also the undone ones | A label has no `unknown_sites`: it then names only other sites, as in N723. This is a planted bug. N723's suspected cause, that `MissingInputs.merge` drops the field, fails no case, since the merged entry names the site. |
+| `BufferMemoryTest.unreadRowsSpillUpToHalfTheSizeOfTheHeap` | The limit is four times as high: 882 KiB are spilled instead of at most 512. A head spills to direct memory now, so `VersionedTableDiskTest` has no such file to bound. |
+| `test_released_data.py` compares the confirmed alerts with the archive's input | One bright row is removed from the remaining input. |
+
+### The checks that 322e186d had weakened or lacked
+
+| Id | Check | State |
+|---|---|---|
+| W1 | Eleven overload checks could fail by any amount | Restored. |
+| W2 | Six expected failures were inverted or deleted | K29 is fixed, and N37 has U2's expected failure. **Open** for K18, N121, N224 and N247, which are documented limits. |
+| W3 | The soak's figure was that of the former runtime | Replaced. |
+| W4 | `AgentFaultTest` avoided or accepted failures | Restored, **except** that a required row may be in a gap file. |
+| W5 | Bugs without a test; no test of a real heap | Replaced by directed tests and `HeapAccountingTest`. **Open** for N880. |
+| W6 | Seeds were unpinned without a diagnosis; N723 had no test | Replaced by directed tests. **Open** for N831, whose cause is unknown. |
+| W7 | N504 had no test, and two planted bugs might escape | Replaced. |
+| W8 | Only random seeds checked that the replica with more input is used | Replaced by a case of `IncomparableVersionsTest`. |
+| W9 | A continued scan step was not recorded | Restored for its time. The head's step counts its rows and its span. |
+| W10 | `QueryDriver` accepted U9's gap; `AgentRestartTest` requires exit code 1 | The first is restored. The second is **open**. |
+| W11 | Four gaps | The spill and the expected alerts are replaced. **Open:** the rewrite during a wait, and the regions of `staged` tests. |
+| W12 | The independent checks omitted faults and clients | **Open** as a check of the repository: the testers' scripts are not in it, and `backup` is not simulated. |
+| W13 | Budgets from 71 to 90%, `transient_alert`, `Freshness`, untested limits | The pinned runs at 90% require every budget, and the tentative values are checked. **Open:** the 5 s after a restart, and the limits. |
