@@ -109,7 +109,10 @@ final class Workload {
         queries.forEach(QueryDriver::resumeQuery);
         waitForStatements();
         long time = context.getEventTime();
-        queries.forEach(query -> query.waitForSubscribers(time));
+        // A purge that completes meanwhile adds the next query of its name.
+        for (int index = 0; index < queries.size(); index++) {
+            queries.get(index).waitForSubscribers(time);
+        }
     }
 
     /** Closes the streams, and checks every record and the retained rows of each table. */
