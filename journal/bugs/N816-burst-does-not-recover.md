@@ -39,16 +39,16 @@ The first setup, on 4 shared cores, has not been repeated on an undisturbed mach
 
 ## What remains
 
-The first setup no longer falls behind at 800,000 rows/s. At 1,600,000 it does, and a trace found a further limit of the commit, [N2581](N2581-stale-queue-delay-closes-the-commit-window.md). These are single runs on 4 cores of a busy machine.
+The first setup no longer falls behind at 800,000 rows/s. At 1,600,000 it does, and a trace found a further limit of the commit, [N2581](N2581-stale-queue-delay-closes-the-commit-window.md). These are one to three runs on 4 cores of a busy machine.
 
 | After the burst | Without that fix | With it |
 |---|---|---|
-| Backlog acknowledged, s | 40 to 45 | 20 |
+| Backlog acknowledged, s | 40 to 45 | 15, 20 |
 | Median latency under 3 s again, s | 30 | 25 |
 | Of 161 subscriptions, stable after 80 s | 23 | 1 |
 
 - **The correction is limited by the cores.** Both replicas run tentative lanes, and the jobs then computed about twice the live rate. The burst is 68 s of that rate, so the [sizing rule](../../docs/guarantees.md#3-correction) gives about 90 s.
 - **Live rows are late for about 25 s,** because a lane reads its late input in order until it has been 15 s behind for 15 s.
-- **In the run with the fix, some subscription had no new row for 70 s,** against about 25 s without it. The likely cause is the [pause of a tree](../../docs/lane-protocol.md#a-shortage-of-cpu) while stable output advances, which it now does earlier. That was not traced.
+- **In both runs with the fix, the output of some subscription fell 57 to 79 s behind,** against at most 26 s without it. The likely cause is the [pause of a tree](../../docs/lane-protocol.md#a-shortage-of-cpu) while stable output advances, which it now does earlier. That was not traced.
 
 **Test.** `OverloadLatenessTest.liveOutputMeetsItsBoundAfterABurst`, which is expected to fail.
