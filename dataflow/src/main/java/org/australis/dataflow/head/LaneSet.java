@@ -486,11 +486,19 @@ final class LaneSet {
         return input.findCoverage(time, time + 1).unavailable();
     }
 
-    /** A new lane reads what is buffered. Only a trailing one fetches, and only if the overdue input itself is not buffered. */
+    /** A new lane reads what is buffered. It fetches only a short warm-up before a root or, if it trails, the overdue input itself. */
     private StepPlan planDueStep(Lane lane, LaneInput.Coverage coverage) {
         long from = lane.getCursor();
         // Input that no lane can read would cause one fork after another.
         overdueInput.removeSpan(coverage.unavailable(), from, coverage.to());
+        long rootTime = getStableLane().getFrontier();
+        if (input.hasFixedRoot()
+                && lookback <= HORIZON
+                && from < rootTime
+                && !coverage.unbuffered().equals(coverage.unavailable())) {
+            // The root's other scans and stages have this input, and no lane for the history would supply it.
+            return new StepPlan(from, Math.min(coverage.to(), rootTime), coverage.unavailable(), true, false);
+        }
         boolean needsFetch = !lane.equals(getForemostLane())
                 && from >= lane.getFrontier()
                 && overdueInput.listRuns(from, coverage.to()).stream()

@@ -21,6 +21,11 @@ class WrongStatusSimulationTest {
     }
 
     @Test
+    void scanOfALaterStageHasTheInputThatTheRootOfItsTreeHas() {
+        verifySeed(94000655, Severity.WRONG_STATUS);
+    }
+
+    @Test
     void queryThatIsCreatedWhileAllSourcesAreSilentIsStalled() {
         verifySeed(4100061, Severity.WRONG_STATUS);
     }
