@@ -162,6 +162,24 @@ class UnprovenSpanTest extends SingleNodeFixture {
         assertThat(waitForHole(table)).isEqualTo(extendSpan(createSpan(2, second + 5)));
     }
 
+    /** The agent has had no row of stream 2, so only stream 1 has recorded the gap. */
+    @Test
+    void emptyInputDoesNotAdvanceAnotherStreamToARowOfAGap() throws Exception {
+        createTable("unnamed", 1, 2);
+        runCommand("ingest", "unnamed", writeFile("1,1,10", "1,2,20"), "--until", formatTime(2))
+                .assertSuccess();
+        Path path = directory.resolve("unnamed.socket");
+        try (CommandProcess agent = startCommand("ingest", "unnamed", "--listen=unix:" + path)) {
+            agent.waitForOutput("listening on");
+            GapTest.sendText(path, formatRows("6,1,60"));
+            agent.waitForOutput("rows read 1");
+        }
+        runCommand("ingest", "unnamed", writeFile(), "--all-streams").assertFailure("1 rows of holes");
+        assertThat(listStatuses("unnamed"))
+                .allMatch(
+                        status -> status.findLastBoundary() == createSpan(2, 3).from());
+    }
+
     /** The row of second 4 was held when the agent was killed, and only the rotated file has it. */
     @Test
     void aFirstRowWithinTheDisorderOfTheBoundaryProvesNothing() throws Exception {

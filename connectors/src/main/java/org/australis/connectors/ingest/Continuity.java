@@ -30,6 +30,10 @@ final class Continuity {
     private @Nullable Overlap overlap;
     private boolean followsGap;
     private boolean declaresGapsEmpty;
+    /** Whether the input has ended without a row, a marker or a final boundary, so that held rows set its end. */
+    private boolean endsAtHeldRows;
+
+    private long latestGapEnd = Timestamps.BEGINNING;
     private boolean mayFeedRepeat = true;
     private List<Span> lostSpans;
     private long earliestRowTime;
@@ -65,6 +69,7 @@ final class Continuity {
 
     void addStream(ResumePoint point) {
         point.history().emptySpans().forEach(span -> earlierInputStarts.add(span.to()));
+        latestGapEnd = Math.max(latestGapEnd, point.gapEnd());
     }
 
     /** Returns what finds where the input covers a stream that it takes over from an unrelated one. */
@@ -94,6 +99,8 @@ final class Continuity {
             inputEnd = time;
         } else if (hasFinalBoundary) {
             declaresGapsEmpty = true;
+        } else {
+            endsAtHeldRows = true;
         }
     }
 
@@ -163,7 +170,9 @@ final class Continuity {
         }
         long provenFrom = Math.min(options.completeFrom(), Math.min(completeFrom, inputEnd));
         boolean isDeclared = declaresGapsEmpty || options.isCompleteFromBoundary() || (point.isUnused() && !followsGap);
-        long declaredFrom = Math.max(point.sentEnd(), Math.min(point.gapEnd(), finalBoundary));
+        // Held rows within a gap of one stream declare nothing for another.
+        long gapEnd = endsAtHeldRows ? latestGapEnd : point.gapEnd();
+        long declaredFrom = Math.max(point.sentEnd(), Math.min(gapEnd, finalBoundary));
         return isDeclared ? Math.min(provenFrom, declaredFrom) : provenFrom;
     }
 
