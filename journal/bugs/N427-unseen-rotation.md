@@ -60,7 +60,7 @@ Written by a model. The agent has read the first N bytes of a file, for any N fr
 2. They have the same events: Linux reports a truncation as `IN_MODIFY`, merges equal consecutive events, and reports neither the mode of an open nor a length.
 3. So the agent acts alike in both. If it leaves a gap, it does so at every append (1), at rotations beside `tail -F` (2, [N2422](N2422-reader-of-a-followed-file.md)), for every such script (3) or at every restart (4). The manual promises that each of those continues.
 
-In pair 2, two writers that append may also be two healthy programs that have reopened a rotated file.
+In pair 2, `/proc` also hides a writer whose position equals the other's if the kernel refuses `kcmp`. Two writers that append may also be two healthy programs that have reopened a rotated file.
 
 ## What the counterexample does not cover
 

@@ -6,7 +6,7 @@ Admitted by the manual, and listed by a review of the caveats, by a model. `4` a
 
 **Cause.** The kernel shows the end of a writer only while the pipe has no other.
 
-**Fix.** inotify reports each open, write and close. A line is a bad row if the pipe ends within it, and either the next event is a close or the last one was. The rest is not read as a line by itself, since the writer that has closed may have been another.
+**Fix.** inotify reports each open, write and close. A line is a bad row if the pipe ends within it, and either the next event is a close, or the last one was and nothing follows for 1 s ([N2680](N2680-close-before-a-large-write.md)). The rest is not read as a line by itself, since the writer that has closed may have been another.
 
 **Failed attempt.** The first rule alone needed a look between the fragment and the close, which follows within microseconds. So it missed the usual case, even if the other writer came seconds later.
 
@@ -16,7 +16,7 @@ Admitted by the manual, and listed by a review of the caveats, by a model. `4` a
 
 ## Counterexample to what remains
 
-It remains if another process writes or opens the pipe before the agent has looked at the fragment.
+It remains if the close precedes the first look at the fragment, and another process writes or opens the pipe within 1 s of that look, or before it.
 
 | History | Writer A, which then closes | Writer B | Right outcome |
 |---|---|---|---|
@@ -27,4 +27,4 @@ Both give the bytes `441\n5\n` and the events write, close, write. An event has 
 and history 1 is any two `echo > pipe`, which the manual permits.
 
 Counting lines and events does not decide the case of one line either: the kernel queues a write's event only after its bytes are readable, so the first event may belong to a line that the agent has already moved.
-For the same reason, a fragment after a close and an open may be the start of the new writer's line.
+For the same reason, a fragment after a close may be the start of another writer's unfinished write, and only the passing of time rules that out.

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code ingest --topic} declares no span complete whose records Kafka has lost, or whose producers may still have them. */
 @Timeout(300)
@@ -78,24 +80,30 @@ class KafkaLossTest extends SingleNodeFixture {
     }
 
     /** An aborted record stands for a compacted one, since a consumer sees the same. */
-    @Test
-    void offsetsThatWereSkippedWhileTheTopicWasCompactedLeaveAGap() throws Exception {
-        createTable("repaired", 1);
-        AgentInput.Topic topic = new AgentInput.Topic(broker, "repaired");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void offsetsThatWereSkippedWhileTheTopicWasCompactedLeaveAGap(boolean losesOffsets) throws Exception {
+        String name = "repaired_" + losesOffsets;
+        createTable(name, 1);
+        AgentInput.Topic topic = new AgentInput.Topic(broker, name);
         try (topic;
-                KafkaProducer<String, String> producer =
-                        broker.createProducer(Map.of("transactional.id", "repaired"))) {
+                KafkaProducer<String, String> producer = broker.createProducer(Map.of("transactional.id", name))) {
             String[] options = {"--exit-at-end", "--on-gap=abandon"};
-            sendValues("repaired", formatJson(1, 1));
-            runCommand(createCommand("repaired", options)).assertSuccess();
+            sendValues(name, formatJson(1, 1));
+            runCommand(createCommand(name, options)).assertSuccess();
             topic.setCleanupPolicy("compact");
-            while (runCommand(createCommand("repaired", options)).exitCode() == 0) {
+            while (runCommand(createCommand(name, options)).exitCode() == 0) {
                 Thread.sleep(100);
             }
             topic.setCleanupPolicy("delete");
+            if (losesOffsets) {
+                try (Admin admin = broker.createAdmin()) {
+                    admin.deleteConsumerGroups(List.of(name)).all().get();
+                }
+            }
             producer.initTransactions();
             producer.beginTransaction();
-            producer.send(new ProducerRecord<>("repaired", 0, "key", formatJson(3, 1)))
+            producer.send(new ProducerRecord<>(name, 0, "key", formatJson(3, 1)))
                     .get();
             producer.abortTransaction();
             // The abort marker must precede the next rows.
@@ -105,17 +113,17 @@ class KafkaLossTest extends SingleNodeFixture {
             try (KafkaProducer<String, String> plainProducer = broker.createProducer(Map.of())) {
                 for (int second : new int[] {5, 8}) {
                     plainProducer
-                            .send(new ProducerRecord<>("repaired", 0, "key" + second, formatJson(second, 1)))
+                            .send(new ProducerRecord<>(name, 0, "key" + second, formatJson(second, 1)))
                             .get();
                 }
             }
-            while (runCommand(createCommand("repaired", options)).errors().contains("is compacted")) {
+            while (runCommand(createCommand(name, options)).errors().contains("is compacted")) {
                 Thread.sleep(100);
             }
         }
 
-        assertThat(readRecordUntil("repaired", 8)).isEqualTo("1,11,1");
-        assertThat(listStatuses("repaired").getFirst().abandonedSpans()).hasSize(1);
+        assertThat(readRecordUntil(name, 8)).isEqualTo("1,11,1");
+        assertThat(listStatuses(name).getFirst().abandonedSpans()).hasSize(1);
     }
 
     /** The group's offsets precede the last committed rows, as after a kill, and only one partition still has its share of those. */

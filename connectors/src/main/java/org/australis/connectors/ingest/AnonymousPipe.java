@@ -14,9 +14,8 @@ import org.australis.connectors.input.RowChunk;
 final class AnonymousPipe {
     private static final byte[] LINE_FEED = {'\n'};
     /** It ends with a carriage return, since the pipe has no line feed that belongs to it. */
-    private static final byte[] LOSS_REPORT = (Input.LOSS_PREFIX
-                    + "another program has read from the pipe since the last run\r")
-            .getBytes(StandardCharsets.UTF_8);
+    private static final byte[] LOSS_REPORT =
+            (Input.LOSS_PREFIX + "another program has read from the pipe\r").getBytes(StandardCharsets.UTF_8);
 
     private final LinuxPipe pipe;
     private final ByteSpool spool;
@@ -39,15 +38,14 @@ final class AnonymousPipe {
 
     private void receiveLines() throws IOException {
         keptByteCount = spool.endsWithLineFeed() ? 1 : 0;
-        if (keptByteCount > 0 && !pipe.beginsWithLineFeed()) {
-            keptByteCount = 0;
-            spool.appendBytes(RowChunk.NO_CONNECTION, LOSS_REPORT, LOSS_REPORT.length);
-        }
         while (!spool.isStopped()) {
             long startNanos = System.nanoTime();
             int byteCount = pipe.waitForLinesAfter(keptByteCount);
             if (byteCount == LinuxPipe.NO_WRITER) {
                 return;
+            } else if (byteCount == LinuxPipe.FOREIGN_READ) {
+                keptByteCount = 0;
+                spool.appendBytes(RowChunk.NO_CONNECTION, LOSS_REPORT, LOSS_REPORT.length);
             } else if (byteCount == 0) {
                 spool.recordPoll(startNanos);
             } else {

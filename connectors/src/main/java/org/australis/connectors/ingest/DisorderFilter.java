@@ -56,7 +56,7 @@ public final class DisorderFilter {
     private long earliestTime = Timestamps.END;
     private long latestTime = Timestamps.BEGINNING;
     private long declaredBoundary = Timestamps.BEGINNING;
-    /** A marker that may have been beyond {@code max_clock_skew} when it arrived. The next marker, or an ordinary row before its time, discounts it. */
+    /** A marker that may have been beyond {@code max_clock_skew} when it arrived. The next marker or ordinary row confirms it or, with an earlier time, discounts it. */
     private @Nullable RowChunk suspectMarker;
 
     private String boundaryOrigin = "";
@@ -167,6 +167,7 @@ public final class DisorderFilter {
     }
 
     private void offerMarker(long time, RowChunk chunk, LongUnaryOperator arrivalTimes) {
+        acceptSuspectMarker(time);
         // Markers alone may have advanced the boundary far beyond the latest row.
         if (chunk.getMarker().equals(OptionalLong.of(time))
                 && !chunk.isUntimedMarker()

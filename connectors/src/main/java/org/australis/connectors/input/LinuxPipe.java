@@ -28,8 +28,13 @@ public final class LinuxPipe implements Closeable {
 
     /** The bytes that were moved last are no whole line, although a line terminator follows. */
     public static final int BROKEN_LINE = -2;
+    /** Another program has read the bytes that the caller has left in the pipe. */
+    public static final int FOREIGN_READ = -3;
 
     private static final long MAX_PEEK_BYTES = 2L * Input.MAX_RECORD_BYTES;
+    /** The kernel reports a write only when it returns. One that has begun, and has room, does so within this time. */
+    private static final long WRITE_TIMEOUT_NANOS = 1_000_000_000;
+
     private static final int MAX_BLANK_LINE_COUNT = 64;
     private static final int POLL_TIMEOUT_MILLIS = 20;
     private static final long MIN_BACKOFF_NANOS = 20_000;
@@ -72,10 +77,12 @@ public final class LinuxPipe implements Closeable {
 
     /** Whether a writer has closed the pipe within a line. Another may have completed that line. */
     private boolean isLineBroken;
-    /** The number of bytes in the pipe before that line. */
-    private int intactByteCount;
-    /** Whether the last event is a close, after which no call has compared the content yet. */
+    /** Whether the last event is a close, and the pipe has not been empty since. */
     private boolean hasNewClose;
+    /** The length of the fragment that has been alone in the pipe since {@link #fragmentNanos}, or 0. */
+    private int fragmentByteCount;
+
+    private long fragmentNanos;
 
     private long backoffNanos = MIN_BACKOFF_NANOS;
 
@@ -104,19 +111,11 @@ public final class LinuxPipe implements Closeable {
     }
 
     /**
-     * Like {@link #waitForLines()}, for a caller that leaves {@code keptByteCount} bytes in the pipe. The result includes them, but they
-     * are no new input. Unless many follow, blank lines wait for the next line, so that the last two bytes are not both line feeds.
+     * Like {@link #waitForLines()}, for a caller that leaves {@code keptByteCount} line feeds in the pipe. The result includes them, but they
+     * are no new input. It is {@link #FOREIGN_READ} if they are gone. Unless many follow, blank lines wait for the next line, so that the last two bytes are not both line feeds.
      */
     public int waitForLinesAfter(int keptByteCount) throws IOException {
         return waitForLines(keptByteCount, true);
-    }
-
-    /** Returns whether the next byte of the pipe is a line feed. It does not wait. */
-    public boolean beginsWithLineFeed() throws IOException {
-        int byteCount = calls.callFunction(TEE, descriptor, copyWriteDescriptor, 1L, SPLICE_F_NONBLOCK);
-        return byteCount > 0
-                && calls.callFunction(SystemCalls.READ, copyReadDescriptor, peekedBytes, 1L) > 0
-                && isLineFeed(0);
     }
 
     /** {@code index} is that of a byte which the last wait has counted. */
@@ -125,16 +124,19 @@ public final class LinuxPipe implements Closeable {
     }
 
     private int waitForLines(int keptByteCount, boolean defersBlankLines) throws IOException {
-        if (intactByteCount > 0) {
-            return intactByteCount;
-        }
+        int lastFragmentByteCount = fragmentByteCount;
+        fragmentByteCount = 0;
         boolean isHungUp = (pollEvents(descriptor, POLLIN, POLL_TIMEOUT_MILLIS) & POLLHUP) != 0;
+        long lookNanos = System.nanoTime();
         if (!hasFragment) {
             PipeEvents.Summary _ = takeEvents();
         }
         int byteCount = calls.tryCallFunction(TEE, descriptor, copyWriteDescriptor, MAX_PEEK_BYTES, SPLICE_F_NONBLOCK);
         if (byteCount <= 0) {
             hasNewClose = false;
+        }
+        if (byteCount <= 0 && keptByteCount > 0) {
+            return FOREIGN_READ;
         }
         if (byteCount == 0) {
             isLineBroken = false;
@@ -144,11 +146,14 @@ public final class LinuxPipe implements Closeable {
             calls.requireTransientError();
             return 0;
         }
-        PipeEvents.Summary summary = hasFragment || hasNewClose ? takeEvents() : PipeEvents.Summary.EMPTY;
-        isLineBroken |= hasFragment && summary.first() == PipeEvents.Event.CLOSE;
+        PipeEvents.Summary summary = hasFragment ? takeEvents() : PipeEvents.Summary.EMPTY;
+        isLineBroken |= summary.first() == PipeEvents.Event.CLOSE;
         hasFragment = false;
         boolean isFull = (pollEvents(copyWriteDescriptor, POLLOUT, 0) & POLLOUT) == 0;
         calls.callFunction(SystemCalls.READ, copyReadDescriptor, peekedBytes, (long) byteCount);
+        if (keptByteCount > 0 && !isLineFeed(0)) {
+            return FOREIGN_READ;
+        }
         for (int index = 0; isLineBroken && index < byteCount; index++) {
             if (isLineEnd(index)) {
                 isLineBroken = index > 0;
@@ -156,12 +161,6 @@ public final class LinuxPipe implements Closeable {
             }
         }
         int end = findLinesEnd(byteCount, defersBlankLines);
-        // No event has followed the close, so the pipe ends with the bytes that preceded it.
-        if (hasNewClose && summary.last() == PipeEvents.Event.NONE) {
-            hasNewClose = false;
-            isLineBroken = end < byteCount;
-            intactByteCount = isLineBroken ? end : 0;
-        }
         if (end > keptByteCount) {
             backoffNanos = MIN_BACKOFF_NANOS;
             return end;
@@ -170,6 +169,9 @@ public final class LinuxPipe implements Closeable {
             return isHungUp && byteCount == keptByteCount ? NO_WRITER : byteCount;
         }
         hasFragment = summary.first() == PipeEvents.Event.NONE;
+        fragmentByteCount = byteCount;
+        fragmentNanos = byteCount == lastFragmentByteCount ? fragmentNanos : System.nanoTime();
+        isLineBroken |= hasNewClose && lookNanos - fragmentNanos >= WRITE_TIMEOUT_NANOS;
         LockSupport.parkNanos(backoffNanos);
         backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
         return 0;
@@ -183,7 +185,7 @@ public final class LinuxPipe implements Closeable {
                 return 0;
             }
             try {
-                int movedCount = calls.callFunction(
+                return calls.callFunction(
                         SPLICE,
                         descriptor,
                         MemorySegment.NULL,
@@ -191,8 +193,7 @@ public final class LinuxPipe implements Closeable {
                         arena.allocateFrom(JAVA_LONG, offset),
                         (long) byteCount,
                         SPLICE_F_NONBLOCK);
-                intactByteCount = Math.max(0, intactByteCount - movedCount);
-                return movedCount;
+
             } finally {
                 calls.tryCallFunction(SystemCalls.CLOSE, fileDescriptor);
             }

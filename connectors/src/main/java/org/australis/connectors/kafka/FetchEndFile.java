@@ -6,7 +6,7 @@ import org.apache.kafka.common.Uuid;
 import org.australis.connectors.ingest.RowFeed;
 import org.australis.connectors.kafka.PartitionCheckpoint.LogEnd;
 
-/** Keeps how far this machine has fetched each partition. A broker that loses records in a power loss loses the group's offsets with them. */
+/** Keeps the evidence of lost records on this machine, since the group's offsets can expire, or be lost with those records. */
 final class FetchEndFile {
     private record Content(Map<Integer, LogEnd> endsByPartition) {}
 
@@ -33,6 +33,21 @@ final class FetchEndFile {
             state.storeValue(formatName(topicId), content);
             storedContent = content;
         }
+    }
+
+    /** Returns whether an agent of this machine has ever refused the topic as compacted. */
+    boolean wasCompacted(Uuid topicId) {
+        return state.readValue(formatCompactionName(topicId), Boolean.class) != null;
+    }
+
+    void recordCompaction(Uuid topicId) {
+        if (!topicId.equals(Uuid.ZERO_UUID)) {
+            state.storeValue(formatCompactionName(topicId), true);
+        }
+    }
+
+    private static String formatCompactionName(Uuid topicId) {
+        return "compaction-" + topicId + ".v1.json";
     }
 
     private static String formatName(Uuid topicId) {

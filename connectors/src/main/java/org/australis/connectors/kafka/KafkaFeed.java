@@ -154,6 +154,7 @@ final class KafkaFeed implements RowFeed {
         }
         if (cleanupPolicy == CleanupPolicy.COMPACT) {
             // The next call fails once that is committed.
+            fetchEnds.recordCompaction(topicId);
             readers.values().forEach(reader -> reader.cursor.recordCompaction());
             needsCommit = true;
             return Batch.EMPTY;
@@ -329,8 +330,10 @@ final class KafkaFeed implements RowFeed {
         // The group must have a truncation before the local evidence of it is replaced.
         needsCommit = true;
         requestedBoundary = boundary;
+        boolean hasCompactedHistory = readers.isEmpty() && fetchEnds.wasCompacted(topicId);
         boolean wasCompacted = checkpoints.values().stream()
-                .anyMatch(start -> start.losses().compactedEnd() == PartitionLosses.UNKNOWN_END);
+                .anyMatch(start -> start.losses().compactedEnd() == PartitionLosses.UNKNOWN_END
+                        || (hasCompactedHistory && start.acknowledgedTime() == Timestamps.BEGINNING));
         Map<TopicPartition, Long> endOffsets =
                 input.exitsAtEnd() || wasCompacted ? probe.fetchHighWatermarks(checkpoints.keySet()) : Map.of();
         if (wasCompacted) {

@@ -94,6 +94,21 @@ record PartitionCheckpoint(
                 losses.addTruncation(offset));
     }
 
+    /** Returns the checkpoint after a gap, for a log that begins at {@code offset}. It keeps the evidence of later losses. */
+    PartitionCheckpoint skipTo(long offset) {
+        PartitionCheckpoint start = createAt(offset);
+        return new PartitionCheckpoint(
+                start.position,
+                offset,
+                Timestamps.BEGINNING,
+                List.of(),
+                List.of(),
+                offset,
+                fetchEnd != null && fetchEnd.offset() > offset ? fetchEnd : null,
+                reconnectEnd,
+                losses.removePassed(offset, offset));
+    }
+
     PartitionCheckpoint withLosses(PartitionLosses newLosses) {
         return new PartitionCheckpoint(
                 position,

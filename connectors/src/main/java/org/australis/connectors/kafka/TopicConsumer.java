@@ -64,7 +64,9 @@ final class TopicConsumer implements AutoCloseable {
                 input.messages()
                         .accept("Kafka no longer has the records of " + partition + " from offset " + committed.offset()
                                 + " to " + firstOffset);
-                committed = null;
+                checkpoints.put(
+                        partition, PartitionCheckpoint.decodeOffset(committed).skipTo(firstOffset));
+                return;
             }
             checkpoints.put(
                     partition,

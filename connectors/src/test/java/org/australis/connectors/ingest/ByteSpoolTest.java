@@ -2,10 +2,12 @@ package org.australis.connectors.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -19,6 +21,8 @@ import org.australis.connectors.input.TextPosition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(30)
@@ -68,12 +72,60 @@ class ByteSpoolTest {
         try (LinuxPipe pipe = new LinuxPipe(path);
                 OutputStream second = Files.newOutputStream(path)) {
             Files.writeString(path, "3\n4");
-            assertThat(pipe.waitForLines()).isEqualTo(2);
+            assertThat(pipe.moveBytes(moved, 0, pipe.waitForLines())).isEqualTo(2);
+            assertThat(pipe.waitForLines()).isZero();
+            Thread.sleep(1001);
+            assertThat(pipe.waitForLines()).isZero();
             second.write("41\n5\n".getBytes(StandardCharsets.UTF_8));
-            assertThat(pipe.moveBytes(moved, 0, 2)).isEqualTo(2);
             assertThat(pipe.moveBytes(moved, 2, pipe.waitForLines())).isEqualTo(3);
             assertThat(pipe.waitForLines()).isEqualTo(LinuxPipe.BROKEN_LINE);
             assertThat(pipe.waitForLines()).isEqualTo(3);
+        }
+    }
+
+    /** The write blocks within a line, and its event follows only when it returns. */
+    @Test
+    void aCloseBeforeAWriteThatExceedsThePipeBreaksNoLine() throws Exception {
+        Path path = createPipe();
+        Path moved = Files.createFile(directory.resolve("moved"));
+        byte[] text = "123456\n".repeat(20_000).getBytes(StandardCharsets.UTF_8);
+        try (LinuxPipe pipe = new LinuxPipe(path);
+                FileInputStream observer = openWithWriter(path);
+                OutputStream writer = Files.newOutputStream(path)) {
+            Files.newOutputStream(path).close();
+            Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
+                writer.write(text);
+                return true;
+            }));
+            while (observer.available() == 0) {
+                Thread.sleep(1);
+            }
+            for (int offset = 0; offset < text.length; ) {
+                int byteCount = pipe.waitForLines();
+                assertThat(byteCount).isNotNegative();
+                offset += byteCount == 0 ? 0 : pipe.moveBytes(moved, offset, byteCount);
+            }
+        }
+    }
+
+    /** A reader's open blocks until the pipe has a writer. */
+    private static FileInputStream openWithWriter(Path path) throws IOException {
+        try (OutputStream _ = Files.newOutputStream(path)) {
+            return new FileInputStream(path.toFile());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "71\n"})
+    void aLineFeedThatAnotherProgramReadsIsMissed(String laterText) throws Exception {
+        Path path = createPipe();
+        try (LinuxPipe pipe = new LinuxPipe(path);
+                FileChannel other = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            other.write(StandardCharsets.UTF_8.encode("\n"));
+            assertThat(pipe.waitForLinesAfter(1)).isZero();
+            other.write(StandardCharsets.UTF_8.encode(laterText));
+            other.read(ByteBuffer.allocate(1));
+            assertThat(pipe.waitForLinesAfter(1)).isEqualTo(LinuxPipe.FOREIGN_READ);
         }
     }
 

@@ -2,6 +2,7 @@ package org.australis.connectors.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -118,13 +119,17 @@ class FollowedFileTest {
 
     /** The events are those of a reader.  */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSecondWriterThatTruncatesTheSuccessorAndKeepsItOpenIsABreak(boolean isFirstAppending) throws Exception {
+    @CsvSource({"false, 22", "true, 22", "false, 2"})
+    void aSecondWriterThatTruncatesTheSuccessorAndKeepsItOpenIsABreak(boolean isFirstAppending, int firstValue)
+            throws Exception {
+        // Only kcmp tells writers at equal positions apart, and a seccomp filter may refuse it.
+        assumeTrue(firstValue != 2
+                || Files.readString(Path.of("/proc/self/status")).contains("Seccomp:\t0"));
         try (RotationWatcher watcher = restartWatcher(false)) {
             synchronized (watcher) {
                 Files.delete(path);
                 try (OutputStream first = new FileOutputStream(path.toFile(), isFirstAppending)) {
-                    first.write(formatFile(22).getBytes(StandardCharsets.UTF_8));
+                    first.write(formatFile(firstValue).getBytes(StandardCharsets.UTF_8));
                     try (OutputStream second = new FileOutputStream(path.toFile())) {
                         second.write(formatFile(3).getBytes(StandardCharsets.UTF_8));
                         assertThat(watcher.hasLaterContent()).isTrue();

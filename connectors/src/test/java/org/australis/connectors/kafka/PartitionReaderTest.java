@@ -73,6 +73,18 @@ class PartitionReaderTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRowOrMarkerThatWasBeyondTheClockSkewAtItsRecordTimeAdvancesNoBoundary(boolean isMarker) {
+        assertThat(listBoundaries(new long[][] {{10, 10}, {11, 81}, {12, 12}, {200, 200}}, isMarker))
+                .containsExactly(9L, 9L, 11L, 199L);
+    }
+
+    @Test
+    void markersWhoseRecordTimesAreSlowContinueAfterAPause() {
+        assertThat(listBoundaries(new long[][] {{10, 10}, {110, 200}, {111, 201}, {112, 202}}, true))
+                .containsExactly(9L, 9L, 201L, 202L);
+    }
+
+    /** Each pair has the seconds of a record and of its row. With {@code isMarker}, it is a marker if they differ. */
+    private static List<Long> listBoundaries(long[][] seconds, boolean isMarker) {
         ChunkFilter skewFilter = new ChunkFilter() {
             @Override
             public RowChunk filterChunk(RowChunk chunk) {
@@ -89,8 +101,6 @@ class PartitionReaderTest {
                 PartitionCheckpoint.createAt(0));
         Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
         PartitionReader reader = createReader(cursor, chunks);
-        // Each pair has the seconds of the record and of its row.
-        long[][] seconds = {{10, 10}, {11, 81}, {12, 12}, {200, 200}};
         List<Long> boundaries = new ArrayList<>();
         for (long[] pair : seconds) {
             boolean isRow = !isMarker || pair[0] == pair[1];
@@ -112,7 +122,7 @@ class PartitionReaderTest {
             assertThat(chunks.remove().takeRows(_ -> {}).rowCount()).isEqualTo(isRow ? 1 : 0);
             boundaries.add(cursor.getBoundary() / Timestamps.SECOND);
         }
-        assertThat(boundaries).containsExactly(9L, 9L, 11L, 199L);
+        return boundaries;
     }
 
     @ParameterizedTest
