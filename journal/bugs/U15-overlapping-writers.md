@@ -28,3 +28,6 @@ and history 1 is any two `echo > pipe`, which the manual permits.
 
 Counting lines and events does not decide the case of one line either: the kernel queues a write's event only after its bytes are readable, so the first event may belong to a line that the agent has already moved.
 For the same reason, a fragment after a close may be the start of another writer's unfinished write, and only the passing of time rules that out.
+
+It also remains, at any speed, if the writers share one open descriptor, as in `while :; do producer; done > pipe` and in every anonymous pipe ([N2687](N2687-writers-share-a-descriptor.md)).
+The end of the first is then no close, so the bytes and the events equal those of one writer that writes `4` and later `41\n`.

@@ -33,5 +33,7 @@ Late rows are bad rows, and stay in Kafka. Only markers exclude history 2.
 
 ## What the counterexample does not cover
 
+An outage that changes no leader, and lies wholly between two runs, causes no wait. Waiting at every start would cover it, but delay each restart by its downtime. This is a choice.
+
 One producer's backlog of over 50,000 offsets in a partition can make that of another late, although both arrive during the wait. This is not fixed. The agent could read each backlog twice, first for the earliest time after each offset,
 but it would have to hold up to all rows of the outage, and its sorter has no files.

@@ -168,6 +168,7 @@ class AgentHandoverTest extends SingleNodeFixture {
 
     /** The first {@code read} takes the line feed that the agent has left. */
     @Test
+    @Timeout(180)
     void linesThatAnotherProgramTakesFromThePipeLeaveAGap() throws Exception {
         assertTakenLineLeavesGap("taken", "read line; read line");
     }
@@ -175,6 +176,7 @@ class AgentHandoverTest extends SingleNodeFixture {
     /** The pipe then begins with a line feed, as if nobody had read from it. */
     @Test
     @ExpectedToFail(value = "U12", withExceptions = AssertionError.class)
+    @Timeout(180)
     void aProgramThatStopsReadingJustBeforeALineFeedLeavesAGapToo() throws Exception {
         int byteCount = (formatTime(4) + ",1,40\n").length();
         assertTakenLineLeavesGap("taken_exactly", "dd bs=1 count=" + byteCount + " of=/dev/null");

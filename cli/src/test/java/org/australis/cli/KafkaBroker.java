@@ -2,6 +2,7 @@ package org.australis.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Writer;
@@ -93,6 +94,10 @@ transaction.state.log.min.isr=1
     void crashAndRestart() throws Exception {
         process.close();
         startProcess();
+    }
+
+    void sendSignal(String name) throws IOException, InterruptedException {
+        process.sendSignal(name);
     }
 
     /** Restarts the broker with an empty log for partition 0, as an unclean election or a power loss can leave it. */

@@ -3,8 +3,13 @@ package org.australis.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.cli.KafkaInputTest.formatJson;
 
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -171,7 +176,7 @@ class KafkaLossTest extends SingleNodeFixture {
         sendValues("rebooted", formatJson(1, 1));
         runCommand(createCommand("rebooted", "--exit-at-end")).assertSuccess();
         broker.crashAndRestart();
-        assertClockIsSuspended("rebooted");
+        assertClockIsSuspended("rebooted", 0);
     }
 
     /** The second agent commits an offset of the current leader, so only its stored suspension tells the third of the outage. */
@@ -184,13 +189,60 @@ class KafkaLossTest extends SingleNodeFixture {
         sendValues("restarted", formatJson(1, 1));
         runCommand(createCommand("restarted", "--exit-at-end", "--max-lag=100ms"))
                 .assertSuccess();
-        assertClockIsSuspended("restarted");
+        assertClockIsSuspended("restarted", 0);
     }
 
-    private static void assertClockIsSuspended(String name) throws Exception {
+    /** The leader stays the same, and the agent can commit nothing during the outage. The next one waits since its old boundary. */
+    @Test
+    void anAgentThatIsKilledDuringAnOutageWaitsForTheProducers() throws Exception {
+        createTableAndTopic("stopped", 1);
+        sendValues("stopped", formatJson(1, 1));
+        runCommand(createCommand("stopped", "--exit-at-end")).assertSuccess();
+        try (CommandProcess agent = startCommand(createCommand("stopped", "--max-lag=1000d"))) {
+            sendValues("stopped", formatJson(2, 1));
+            agent.waitForOutput("rows read 1");
+            broker.sendSignal("STOP");
+            while (!hasStoredOutage("stopped")) {
+                Thread.sleep(20);
+            }
+        } finally {
+            broker.sendSignal("CONT");
+        }
+        assertClockIsSuspended("stopped", 1);
+    }
+
+    /** The local state has an epoch that the broker has never had, as after a restore from a snapshot. */
+    @Test
+    void aLaterLeaderEpochOfThisMachineBlocksNoRun() throws Exception {
+        createTableAndTopic("restored", 1);
+        sendValues("restored", formatJson(1, 1));
+        runCommand(createCommand("restored", "--exit-at-end")).assertSuccess();
+        Files.writeString(
+                listStateFiles("restored.*.fetch-ends-*").getFirst(),
+                "{\"ends_by_partition\":{\"0\":{\"offset\":5,\"leader_epoch\":99}}}");
+        sendValues("restored", formatJson(8, 1));
+
+        assertThat(runCommand(createCommand("restored", "--exit-at-end", "--on-gap=abandon"))
+                        .assertSuccess()
+                        .errors())
+                .contains("Kafka has lost the records");
+    }
+
+    private static boolean hasStoredOutage(String table) throws IOException {
+        List<Path> files = listStateFiles(table + ".*.outage-*.json");
+        return !files.isEmpty() && Files.readString(files.getFirst()).contains("true");
+    }
+
+    private static List<Path> listStateFiles(String glob) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("boundaries"), glob)) {
+            return StreamSupport.stream(files.spliterator(), false).toList();
+        }
+    }
+
+    private static void assertClockIsSuspended(String name, int unreadRowCount) throws Exception {
         try (CommandProcess agent = startCommand(createCommand(name, "--max-lag=100ms"))) {
             // Each report of progress takes 2 s.
-            for (int rowCount = 1; rowCount <= 6; rowCount++) {
+            for (int rowCount = unreadRowCount + 1; rowCount <= unreadRowCount + 6; rowCount++) {
                 sendValues(name, formatJson(2, 1));
                 agent.waitForOutput("rows read " + rowCount);
             }

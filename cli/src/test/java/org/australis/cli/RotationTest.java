@@ -19,6 +19,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(90)
 class RotationTest extends SingleNodeFixture {
     @Test
+    void aLongerCopyCompletesTheFirstRowAfterAMarker() throws Exception {
+        createTable("quiet_copy", 1);
+        String text = "ts,id,n\n#end " + formatTime(1) + "\n" + formatTime(2) + ",1,2";
+        Path file = Files.writeString(directory.resolve("quiet_copy.csv"), text);
+        try (CommandProcess agent =
+                startCommand("ingest", "quiet_copy", file, "--follow", "--marker=#end", "--stream=1")) {
+            readRecordUntil("quiet_copy", 1);
+            Path copy = Files.writeString(Path.of(file + ".new"), text + "0\n#end " + formatTime(3) + "\n");
+            Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
+            assertThat(agent.waitForOutput("error|acknowledged 1").group()).isEqualTo("acknowledged 1");
+            assertThat(readRecordUntil("quiet_copy", 3)).isEqualTo("1,11,20");
+        }
+    }
+
+    @Test
     void aLongerCopyOfTheFileRepeatsItsRows() throws Exception {
         createTable("copied", 1);
         Path file = writeFile("1,1,10", "3,1,30");

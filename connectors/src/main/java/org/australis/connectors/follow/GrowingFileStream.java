@@ -188,7 +188,8 @@ public final class GrowingFileStream extends InputStream {
     /** A next file that begins with all bytes that were read replaces this one without an end of the input, since a record may be incomplete. */
     private boolean tryContinueInCopy() throws IOException {
         OpenFile copy = successors.getNextFile();
-        if (!file.computeChecksum(offset).equals(copy.computeChecksum(offset)) || !isRepeatedBy(copy)) {
+        if (!file.computeChecksum(offset).equals(copy.computeChecksum(offset))
+                || !probe.hasTimeBefore(file.channel, offset, lastPosition.formatText())) {
             return false;
         }
         successors.selectNextFile(computeEndPosition());

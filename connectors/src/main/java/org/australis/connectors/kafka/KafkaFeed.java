@@ -60,7 +60,7 @@ final class KafkaFeed implements RowFeed {
     private final boolean keepsIncompleteBlock;
     private final IntFunction<MessageConverter> converters;
     private final Supplier<DisorderFilter> filters;
-    private final FetchEndFile fetchEnds;
+    private final TopicEvidence evidence;
     private final TopicConsumer consumer;
     private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
     private final Deque<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
@@ -99,8 +99,8 @@ final class KafkaFeed implements RowFeed {
             boolean keepsIncompleteBlock,
             IntFunction<MessageConverter> converters,
             Supplier<DisorderFilter> filters,
-            FetchEndFile fetchEnds) {
-        this.fetchEnds = fetchEnds;
+            TopicEvidence evidence) {
+        this.evidence = evidence;
         this.input = input;
         this.keepsIncompleteBlock = keepsIncompleteBlock;
         this.converters = converters;
@@ -154,7 +154,7 @@ final class KafkaFeed implements RowFeed {
         }
         if (cleanupPolicy == CleanupPolicy.COMPACT) {
             // The next call fails once that is committed.
-            fetchEnds.recordCompaction(topicId);
+            evidence.recordCompaction(topicId);
             readers.values().forEach(reader -> reader.cursor.recordCompaction());
             needsCommit = true;
             return Batch.EMPTY;
@@ -253,6 +253,7 @@ final class KafkaFeed implements RowFeed {
             needsCommit |= !consumer.tryCommitOffsets(collectOffsets());
         } else if (System.nanoTime() - commitNanos >= COMMIT_INTERVAL_NANOS) {
             commitNanos = System.nanoTime();
+            evidence.storeOutage(topicId, findRemainingOutage() > 0);
             storeFetchEnds();
             consumer.commitInBackground(collectOffsets());
         }
@@ -323,14 +324,14 @@ final class KafkaFeed implements RowFeed {
 
     private void addNewPartitions(int partitionCount) throws InterruptedException {
         Map<TopicPartition, PartitionCheckpoint> checkpoints =
-                consumer.assignNewPartitions(partitionCount, topicId, fetchEnds.readEnds(topicId));
+                consumer.assignNewPartitions(partitionCount, topicId, evidence.readEnds(topicId));
         if (checkpoints.isEmpty()) {
             return;
         }
         // The group must have a truncation before the local evidence of it is replaced.
         needsCommit = true;
         requestedBoundary = boundary;
-        boolean hasCompactedHistory = readers.isEmpty() && fetchEnds.wasCompacted(topicId);
+        boolean hasCompactedHistory = readers.isEmpty() && evidence.wasCompacted(topicId);
         boolean wasCompacted = checkpoints.values().stream()
                 .anyMatch(start -> start.losses().compactedEnd() == PartitionLosses.UNKNOWN_END
                         || (hasCompactedHistory && start.acknowledgedTime() == Timestamps.BEGINNING));
@@ -359,6 +360,7 @@ final class KafkaFeed implements RowFeed {
         if (input.boundaries().maxLagNanos() == null) {
             return;
         }
+        boolean hasSeenOutage = evidence.readOutage(topicId);
         Map<TopicPartition, Integer> epochs = probe.probeLeaderEpochs(readers.keySet());
         long clockBoundary = input.boundaries().computeClockBoundary();
         readers.forEach((partition, reader) -> {
@@ -369,7 +371,7 @@ final class KafkaFeed implements RowFeed {
                 outages.recordOutage(start.reconnectEnd() - Timestamps.fromInstant(Instant.now()), System.nanoTime());
             }
             long lastBoundary = start.findLatestBoundary();
-            if (lastBoundary != Timestamps.BEGINNING && !hasSameLeader) {
+            if (lastBoundary != Timestamps.BEGINNING && (hasSeenOutage || !hasSameLeader)) {
                 outages.recordOutage(clockBoundary - Math.clamp(lastBoundary, 0, clockBoundary), System.nanoTime());
             }
         });
@@ -467,18 +469,21 @@ final class KafkaFeed implements RowFeed {
         return policy != CleanupPolicy.UNANSWERED;
     }
 
+    private long findRemainingOutage() {
+        return input.boundaries().maxLagNanos() == null ? 0 : outages.findRemainingOutage(System.nanoTime());
+    }
+
     private void storeFetchEnds() {
         Map<Integer, PartitionCheckpoint.LogEnd> ends = new HashMap<>();
         readers.forEach((partition, reader) -> Optional.ofNullable(reader.cursor.getFetchEnd())
                 .ifPresent(end -> ends.put(partition.partition(), end)));
         if (!readers.isEmpty() && !needsCommit) {
-            fetchEnds.storeEnds(topicId, ends);
+            evidence.storeEnds(topicId, ends);
         }
     }
 
     private Map<TopicPartition, OffsetAndMetadata> collectOffsets() {
-        long outageNanos =
-                input.boundaries().maxLagNanos() == null ? 0 : outages.findRemainingOutage(System.nanoTime());
+        long outageNanos = findRemainingOutage();
         long reconnectEnd =
                 outageNanos > 0 ? Timestamps.fromInstant(Instant.now()) + outageNanos : Timestamps.BEGINNING;
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();

@@ -38,7 +38,7 @@ public record KafkaInput(
                 exitsAtEnd && !declaresEnd && layout.marker() != null,
                 MessageConverter.createFactory(topic, table, layout, streams),
                 () -> createFilter(table, layout, chunkFilter),
-                new FetchEndFile(state));
+                new TopicEvidence(state));
     }
 
     /** After an outage, producers that share a partition deliver their backlogs in any order. So with only {@code --max-lag}, the clock leads. */

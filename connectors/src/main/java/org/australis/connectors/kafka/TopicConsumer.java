@@ -77,16 +77,22 @@ final class TopicConsumer implements AutoCloseable {
         consumer.assign(partitions);
         checkpoints.forEach(
                 (partition, start) -> consumer.seek(partition, start.position().offset()));
-        checkpoints.replaceAll((partition, start) -> validateCheckpoint(
-                partition,
-                start,
-                localEnds.get(partition.partition()),
-                Objects.requireNonNull(firstOffsets.get(partition))));
+        // A consumer ignores all metadata before an epoch that it has been given, and a restored broker has only
+        // earlier ones.
+        try (KafkaConsumer<byte[], byte[]> validator = input.settings().createConsumer(null)) {
+            checkpoints.replaceAll((partition, start) -> validateCheckpoint(
+                    validator,
+                    partition,
+                    start,
+                    localEnds.get(partition.partition()),
+                    Objects.requireNonNull(firstOffsets.get(partition))));
+        }
         return checkpoints;
     }
 
     /** Seeks to where a partition resumes. After an unclean election or a power loss, its log may have other records at the fetched offsets. */
     private PartitionCheckpoint validateCheckpoint(
+            KafkaConsumer<?, ?> validator,
             TopicPartition partition,
             PartitionCheckpoint start,
             PartitionCheckpoint.@Nullable LogEnd localEnd,
@@ -98,9 +104,12 @@ final class TopicConsumer implements AutoCloseable {
             return start;
         }
         Optional<Integer> epoch = Optional.of(end.leaderEpoch());
+        validator.assign(List.of(partition));
+        // A seek is validated only if the consumer knows the leader.
+        Map<TopicPartition, Long> _ = validator.beginningOffsets(List.of(partition));
         try {
-            consumer.seek(partition, new OffsetAndMetadata(end.offset(), epoch, ""));
-            consumer.position(partition);
+            validator.seek(partition, new OffsetAndMetadata(end.offset(), epoch, ""));
+            validator.position(partition);
             consumer.seek(partition, new OffsetAndMetadata(start.position().offset(), epoch, ""));
             return start;
         } catch (LogTruncationException exception) {

@@ -6,16 +6,17 @@ import org.apache.kafka.common.Uuid;
 import org.australis.connectors.ingest.RowFeed;
 import org.australis.connectors.kafka.PartitionCheckpoint.LogEnd;
 
-/** Keeps the evidence of lost records on this machine, since the group's offsets can expire, or be lost with those records. */
-final class FetchEndFile {
+/** Keeps what this machine has seen of a topic, since the group's offsets can expire, be lost with the records, or be unreachable. */
+final class TopicEvidence {
     private record Content(Map<Integer, LogEnd> endsByPartition) {}
 
     private static final Content EMPTY = new Content(Map.of());
 
     private final RowFeed.LocalState state;
     private Content storedContent = EMPTY;
+    private boolean hasStoredOutage;
 
-    FetchEndFile(RowFeed.LocalState state) {
+    TopicEvidence(RowFeed.LocalState state) {
         this.state = state;
     }
 
@@ -33,6 +34,23 @@ final class FetchEndFile {
             state.storeValue(formatName(topicId), content);
             storedContent = content;
         }
+    }
+
+    /** Returns whether the last run has ended during an outage of Kafka, or the wait after one. */
+    boolean readOutage(Uuid topicId) {
+        hasStoredOutage = Objects.requireNonNullElse(state.readValue(formatOutageName(topicId), Boolean.class), false);
+        return hasStoredOutage;
+    }
+
+    void storeOutage(Uuid topicId, boolean hasOutage) {
+        if (hasOutage != hasStoredOutage) {
+            state.storeValue(formatOutageName(topicId), hasOutage);
+            hasStoredOutage = hasOutage;
+        }
+    }
+
+    private static String formatOutageName(Uuid topicId) {
+        return "outage-" + topicId + ".v1.json";
     }
 
     /** Returns whether an agent of this machine has ever refused the topic as compacted. */
