@@ -84,7 +84,26 @@ With those changes of the test, all 75 seeds from 7000 accounted for every row. 
 
 Seeds 1003, 1128 and 1147 passed when they were run again, as did 1080, 1084 and 1112. Seed 1147 took 89 s of its 180 on shared cores, so its timeout needs only a slower machine.
 The other two were not reproduced. Linux sends SIGHUP to a process group that becomes orphaned with a stopped member, which fits the exit of that shell, but the exit codes were not recorded. The test now prints them.
-Only a topic still gets `--on-overlap continue`, since a followed file continues after a contradiction ([N2113](bugs/N2113-file-lacks-committed-rows.md)).
+Only a topic still gets `--on-overlap continue`, and only after its agent has asked for it, since a followed file continues after a contradiction ([N2113](bugs/N2113-file-lacks-committed-rows.md)).
+
+### What the test finds
+
+Random steps rarely form the sequences that the testers used, so a seed can add one incident. The losses N2060 to N2072, and U1, U12, U15 and N427 together, make 14 groups. The test finds 9 of them.
+
+| Agent | Found, with the seeds |
+|---|---|
+| 322e186d | N2061 (104, 111), N2062 (senders 105, 107), N2064 (106, 113), N2071 (108), N2072 (100, 107, 114). There were 7 incidents then, so these numbers now select others. |
+| The current one without that fix | N2060 (6), N2063 (0), N2069 (4), U1 (senders 0; not 2) |
+| Not found | N2066 (5). No scenario has N2065, N2067, N2068 or N2070. |
+
+| Code | Seeds | Failures |
+|---|---|---|
+| 6bebcbb2 | 160 | Four of [N2601](bugs/N2601-empty-input-passes-gap-of-other-stream.md). Two topics timed out with 15 test processes on 4 cores, and were not diagnosed further. |
+| After N2688 | 78, of a planned 200 | One of [N2602](bugs/N2602-capture-stays-unparsed.md) |
+
+Between them, 7 of 24 seeds timed out under the same overload, all with a topic. The first runs of the incidents found [N2600](bugs/N2600-intact-partition-contradicts-record.md).
+
+The tests of N2420 to N2422, N2424 to N2429, N2431, N2364 and N2365 fail without their fixes. That of N2423 did so in one of two runs, so its trigger depends on timing. N2430 has no test.
 
 ## Where a boundary is decided
 
@@ -98,5 +117,5 @@ They stay two functions, since the first is per partition or input and the secon
 ## What remains unknowable
 
 - Bytes that their writer truncates away, with the same descriptor, before the agent looks leave no trace ([N427](bugs/N427-unseen-rotation.md)).
-- Another program may read from an anonymous pipe between two agents.
+- Another program may read from an anonymous pipe up to just before a line feed ([U12](bugs/U12-another-reader-of-a-pipe.md)).
 - A sender may drop rows between two connections to a running agent.

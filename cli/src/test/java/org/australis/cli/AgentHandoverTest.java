@@ -90,6 +90,30 @@ class AgentHandoverTest extends SingleNodeFixture {
         assertThat(directory.resolve("spool/ahead.bad-rows.jsonl")).content().hasLineCount(1);
     }
 
+    /** The first capture has a parsed row only of stream 1, and its successor begins with stream 2. */
+    @Test
+    @Timeout(180)
+    @ExpectedToFail(value = "N2602", withExceptions = AssertionError.class)
+    void aSuccessorThatBeginsWithAnotherStreamParsesTheCapture() throws Exception {
+        createTable("unparsed", 1, 2);
+        Path path = directory.resolve("unparsed.socket");
+        Object[] command = {"ingest", "unparsed", "--listen=unix:" + path, "--marker=END"};
+        try (CommandProcess agent = startCommand(command)) {
+            agent.waitForOutput("listening on");
+            GapTest.sendText(path, formatRows("1,1,10", "2,1,x\nEND", "3,1,30"));
+            agent.waitForExit();
+        }
+        try (CommandProcess agent = startCommand(command)) {
+            agent.waitForOutput("listening on");
+            GapTest.sendText(path, formatRows("5,2,50"));
+            agent.waitForOutput("rows read 1");
+            GapTest.sendText(path, formatRows("6,1,60"));
+            agent.waitForOutput("rows read 2");
+            assertThat(directory.resolve("spool/unparsed.captures").toFile().list())
+                    .hasSize(1);
+        }
+    }
+
     @Test
     void aRowThatCorrectedInputRepeatsIsNotAlsoRejected() {
         createTable("resupplied", 1);
