@@ -30,7 +30,7 @@ final class BlockerDiagnosis {
     private final List<NodeStatus> nodes;
     private final List<FragmentStatus> fragments;
     private final Set<String> reachableRegions;
-    private final Map<PartitionId, List<StreamStatus>> streamsByPartition;
+    private final StreamSummary activeStreams;
     private final List<StreamStatus> restoredPausedStreams;
     private final Map<PartitionId, Set<String>> unrepairedHolders;
 
@@ -51,9 +51,9 @@ final class BlockerDiagnosis {
         restoredPausedStreams = streams.stream()
                 .filter(stream -> stream.state().equals("paused") && stream.restoreTime() != Timestamps.BEGINNING)
                 .toList();
-        streamsByPartition = streams.stream()
+        activeStreams = new StreamSummary(streams.stream()
                 .filter(stream -> stream.state().equals("active"))
-                .collect(Collectors.groupingBy(stream -> new PartitionId(stream.table(), stream.region())));
+                .toList());
     }
 
     /** {@code liveFrontier} is that of the query's output. */
@@ -70,10 +70,7 @@ final class BlockerDiagnosis {
                     failure.cause() == FailureEntry.Cause.STATE_LOST ? Cause.RECOVERY : Cause.QUERY_FAILED,
                     failure.reason() + describeHeldInput(query)));
         }
-        ClockDiagnosis clocks = new ClockDiagnosis(
-                query,
-                streamsByPartition.values().stream().flatMap(List::stream).toList(),
-                liveFrontier);
+        ClockDiagnosis clocks = new ClockDiagnosis(query, activeStreams, liveFrontier);
         List<Blocker> blockers = new ArrayList<>(clocks.listBlockers(missing));
         for (MissingInput input : missing) {
             Optional<Blocker> damageBlocker = diagnoseDamage(input);
@@ -100,7 +97,7 @@ final class BlockerDiagnosis {
                 blockers.add(producerBlocker
                         .or(() -> diagnoseSyncs(input, query))
                         .or(() -> diagnoseNodes(input, listReplicas(query, _ -> true)))
-                        .or(() -> HoleDiagnosis.findBlocker(input, streamsByPartition))
+                        .or(() -> HoleDiagnosis.findBlocker(input, activeStreams.getHoledStreamsByPartition()))
                         .or(() -> diagnoseSuspendedOutput(input, query))
                         .orElseGet(() -> createDefaultBlocker(input)));
             }
@@ -115,8 +112,7 @@ final class BlockerDiagnosis {
         }
         Map<Cause, Set<String>> sitesByCause = new EnumMap<>(Cause.class);
         SiteMatcher sites = new SiteMatcher(input);
-        for (StreamStatus stream :
-                streamsByPartition.getOrDefault(new PartitionId(input.table(), input.region()), List.of())) {
+        for (StreamStatus stream : activeStreams.listSlowestStreams(new PartitionId(input.table(), input.region()))) {
             if ((stream.liveFrontier() < expectedFrontier
                             || (!stream.sourceConnected() && stream.liveFrontier() != Timestamps.END))
                     && sites.namesStream(stream)
@@ -156,7 +152,7 @@ final class BlockerDiagnosis {
 
     /** A sync that takes a quarter of {@code max_delay} is about as long as the scan waits for a commit. */
     private Optional<Blocker> diagnoseSyncs(MissingInput input, QueryEntry query) {
-        return streamsByPartition.getOrDefault(new PartitionId(input.table(), input.region()), List.of()).stream()
+        return activeStreams.listSlowestStreams(new PartitionId(input.table(), input.region())).stream()
                 .map(StreamStatus::syncNanos)
                 .filter(syncNanos ->
                         input.cause() == MissingInput.Cause.UNCOMMITTED && syncNanos > query.maxDelayNanos() / 4)

@@ -17,11 +17,14 @@ final class HoleDiagnosis {
 
     private HoleDiagnosis() {}
 
-    /** Call it only if no fault of a node, disk or link explains the hole. */
+    static boolean hasIdleHole(StreamStatus stream) {
+        return !stream.laterSpans().isEmpty() && stream.holeIdleNanos() >= MIN_IDLE_NANOS;
+    }
+
+    /** Call it only if no fault of a node, disk or link explains the hole. {@code streamsByPartition} has those that {@link #hasIdleHole}. */
     static Optional<Blocker> findBlocker(MissingInput input, Map<PartitionId, List<StreamStatus>> streamsByPartition) {
         List<StreamStatus> blockingStreams =
                 streamsByPartition.getOrDefault(new PartitionId(input.table(), input.region()), List.of()).stream()
-                        .filter(stream -> !stream.laterSpans().isEmpty() && stream.holeIdleNanos() >= MIN_IDLE_NANOS)
                         .filter(new SiteMatcher(input)::coversStream)
                         .toList();
         return blockingStreams.stream().findFirst().map(first -> {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -182,7 +183,7 @@ public final class StatusService {
     private CompletableFuture<ClusterStatus> collectStatus(
             CatalogSnapshot snapshot, long queryId, List<QueryEntry> queries, List<String> tables) {
         long deadlineNanos = endpoint.monotonicNanos() + REFRESH_TIMEOUT_NANOS;
-        List<FragmentStatus> fragments = new ArrayList<>();
+        Map<Long, List<FragmentStatus>> fragmentsByQuery = new LinkedHashMap<>();
         List<ScanErrors> scanErrors = new ArrayList<>();
         Map<PartitionId, Set<String>> unrepairedHolders = new HashMap<>();
         CompletableFuture<List<NodeStatus>> nodes = Futures.collectAll(endpoint.config().nodes().stream()
@@ -193,7 +194,7 @@ public final class StatusService {
                                 return new NodeStatus(
                                         node.name(), node.region(), node.url(), false, false, 0, false, "", false, "");
                             }
-                            fragments.addAll(report.fragments());
+                            addFragments(fragmentsByQuery, report);
                             scanErrors.addAll(report.scanErrors());
                             report.unrepairedPartitions()
                                     .forEach(id -> unrepairedHolders
@@ -233,11 +234,21 @@ public final class StatusService {
                     .map(NodeStatus::name)
                     .collect(Collectors.toSet());
             Function<QueryEntry, RecordFrontier> frontierFinder = query -> RecordFrontier.computeFrontier(
-                    snapshot, query.listProducers(snapshot), fragments, confirmedFrontiers, reachableNodes);
-            return refreshLiveReplicas(queryId, queries, fragments, frontierFinder, deadlineNanos)
+                    snapshot,
+                    query.listProducers(snapshot),
+                    listFragments(fragmentsByQuery, query.listProducers(snapshot)),
+                    confirmedFrontiers,
+                    reachableNodes);
+            return refreshLiveReplicas(queryId, queries, fragmentsByQuery, frontierFinder, deadlineNanos)
                     .thenApply(_ -> {
                         BlockerDiagnosis diagnosis = new BlockerDiagnosis(
-                                snapshot, nodeStatuses, streamStatuses, fragments, unrepairedHolders);
+                                snapshot,
+                                nodeStatuses,
+                                streamStatuses,
+                                fragmentsByQuery.values().stream()
+                                        .flatMap(List::stream)
+                                        .toList(),
+                                unrepairedHolders);
                         RegionTopology topology = new RegionTopology(endpoint.config(), catalog);
                         return new ClusterStatus(
                                 catalog.isAvailable() && topology.isMeasured(),
@@ -249,7 +260,7 @@ public final class StatusService {
                                 queries.stream()
                                         .map(query -> QuerySummary.summarizeQuery(
                                                 query.listProducers(snapshot),
-                                                fragments,
+                                                listFragments(fragmentsByQuery, query.listProducers(snapshot)),
                                                 frontierFinder.apply(query),
                                                 scanErrors,
                                                 diagnosis,
@@ -261,12 +272,12 @@ public final class StatusService {
 
     /**
      * While a replica is silent or recovering, only one that has reached the confirmed input proves the end of a record. Under live input each trails
-     * it, so this replaces their elements of {@code fragments} by later ones, until they have reached it or {@code deadlineNanos} is near.
+     * it, so this replaces their statuses in {@code fragmentsByQuery} by later ones, until they have reached it or {@code deadlineNanos} is near.
      */
     private CompletableFuture<Boolean> refreshLiveReplicas(
             long queryId,
             List<QueryEntry> queries,
-            List<FragmentStatus> fragments,
+            Map<Long, List<FragmentStatus>> fragmentsByQuery,
             Function<QueryEntry, RecordFrontier> frontierFinder,
             long deadlineNanos) {
         long timeoutNanos = deadlineNanos - endpoint.monotonicNanos() - REFRESH_DELAY_NANOS;
@@ -285,13 +296,31 @@ public final class StatusService {
                         .map(node -> endpoint.rpc()
                                 .call(node, GET_NODE_REPORT, new ReportRequest(queryId), timeoutNanos)
                                 .thenApply(report -> {
-                                    fragments.removeIf(
-                                            fragment -> fragment.node().equals(node));
-                                    return fragments.addAll(report.fragments());
+                                    fragmentsByQuery
+                                            .values()
+                                            .forEach(fragments -> fragments.removeIf(
+                                                    fragment -> fragment.node().equals(node)));
+                                    addFragments(fragmentsByQuery, report);
+                                    return true;
                                 })
                                 .exceptionally(_ -> false))
                         .toList()))
-                .thenCompose(_ -> refreshLiveReplicas(queryId, queries, fragments, frontierFinder, deadlineNanos));
+                .thenCompose(
+                        _ -> refreshLiveReplicas(queryId, queries, fragmentsByQuery, frontierFinder, deadlineNanos));
+    }
+
+    private static void addFragments(Map<Long, List<FragmentStatus>> fragmentsByQuery, NodeReport report) {
+        report.fragments()
+                .forEach(fragment -> fragmentsByQuery
+                        .computeIfAbsent(fragment.queryId(), _ -> new ArrayList<>())
+                        .add(fragment));
+    }
+
+    private static List<FragmentStatus> listFragments(
+            Map<Long, List<FragmentStatus>> fragmentsByQuery, List<QueryEntry> versions) {
+        return versions.stream()
+                .flatMap(version -> fragmentsByQuery.getOrDefault(version.id(), List.of()).stream())
+                .toList();
     }
 
     private static List<ClusterStatus.RegionLink> listLinks(RegionTopology topology) {

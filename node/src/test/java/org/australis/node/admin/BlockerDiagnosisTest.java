@@ -12,12 +12,14 @@ import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Blocker;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 import org.australis.protocol.feed.MissingInput;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BlockerDiagnosisTest {
-    /** A search of the list of sites for each stream takes over 20 s of CPU time, and a lookup under 1 s. */
-    @Test
-    void diagnosisOfManyAbsentStreamsTakesLinearTime() {
+    /** A search of the list of sites for each stream, or a pass over all streams for each query, takes over 20 s of CPU time, and a lookup under 1 s. */
+    @ParameterizedTest
+    @CsvSource({"65536, 1", "60, 4000"})
+    void diagnosisOfManyAbsentStreamsTakesLinearTime(int siteCount, int queryCount) {
         AdminFixture cluster = new AdminFixture(1, 2);
         cluster.executeSql(AdminFixture.CREATE_TABLE
                 + "CREATE STREAM '1' INTO events WITH (region = 'r01'); CREATE QUERY q AS SELECT * FROM events");
@@ -28,7 +30,7 @@ class BlockerDiagnosisTest {
                 .map(name -> new StreamStatus(
                         "events",
                         name,
-                        "",
+                        names.get(Integer.parseInt(name) % siteCount),
                         "r01",
                         "active",
                         0,
@@ -45,11 +47,15 @@ class BlockerDiagnosisTest {
                 .toList();
         BlockerDiagnosis diagnosis = new BlockerDiagnosis(
                 snapshot, cluster.await(cluster.client.getStatus("q")).nodes(), streams, List.of(), Map.of());
-        MissingInput input = new MissingInput(MissingInput.Cause.ABSENT, "events", "r01", names, "", 0);
+        MissingInput input =
+                new MissingInput(MissingInput.Cause.ABSENT, "events", "r01", names.subList(0, siteCount), "", 0);
 
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        List<Blocker> blockers =
-                diagnosis.listBlockers(snapshot.get(QueryEntry.KIND, "q"), List.of(input), 60 * Timestamps.SECOND);
+        List<Blocker> blockers = IntStream.range(0, queryCount)
+                .mapToObj(_ -> diagnosis.listBlockers(
+                        snapshot.get(QueryEntry.KIND, "q"), List.of(input), 60 * Timestamps.SECOND))
+                .toList()
+                .getLast();
 
         assertThat(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos)
                 .isLessThan(5 * Timestamps.SECOND);
