@@ -41,6 +41,15 @@ Each storm reported 240 or 241 MiB after a collection on some node. That is the 
 a young collection fails and logs `220M->241M`, and the full collection that follows logs `241M->69M`. In the logs of a ten-minute storm on 300 nodes,
 no full collection left over 135 MiB. The benchmark now reports `max_heap_after_full_gc_mib`.
 
+## Cost in a storm
+
+Alternating 30 s storms on 36 nodes of 256 MiB, with seed 52001, on 32 idle cores. The later build also has other fixes of the runtime. No node of any run shed memory.
+
+| Build | Gate and promises | Correction, s | Healthy cores | Most live data, MiB | CPU of the whole run, s |
+|---|---|---|---|---|---|
+| 4b3b05bc, before | Passed twice; one verification exceeded the run's timeout | 8.4; 10.1 | 6.4; 6.9 | 111; 92; 96 | 1,779; 1,828; 1,935 |
+| 6fa036b3, after | Passed three times | 9.3; 9.4; 10.3 | 6.8; 6.6; 7.0 | 89; 95; 97 | 1,923; 1,984; 1,936 |
+
 ## Limits of this design
 
 - The minimums of the holders and the copies of one large step are outside the budget. They fit the last third of the heap in the runs above, which is no proof.

@@ -13,4 +13,4 @@ Found by a tester in a browser, a model.
 | No rows of a failed query | The error replaced the table. | Both are shown. |
 | "No recent rows" without a replica | The page did not subscribe. | It says that no replica answers. |
 
-**Test.** `console.test.js`. Its last two cases use mocked responses.
+**Test.** `console.test.js`. Its last two cases use mocked responses. Its three cases for these states fail without the fix.
