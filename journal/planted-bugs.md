@@ -36,7 +36,7 @@ Other tests were not run against these three, so they may have caught them.
 | `tentative-lane-shares-state` | `EventTimeTest.leftJoinEmitsNoStableNullRowForAPartnerThatArrivesLate` |
 | `restore-drops-state` | `EventTimeTest.hoppingWindowContinuesAfterARestoredCheckpoint` |
 | `checkpoint-before-output-fsync` | `FeedTest.syncedSegmentsSurvivePowerLossAndTrimmingFreesFiles` |
-| `trim-ignores-consumers` | `RetentionTest.queryThatIsCreatedWhileARegionIsCutOffSkipsNoInput` |
+| `trim-ignores-consumers` | `RetentionTest.inputIsKeptWhileEveryReplicaOfItsQueryIsDown` |
 | `evict-before-catch-up` | `ReplicaReplacerTest.lostReplicaIsEvictedOnlyAfterItsReplacementHasCaughtUp` |
 | `digest-not-compared` | `DigestTest.replicaWithDifferentOutputStopsItsQueryAlone` |
 | `stall-not-announced` | `NodeFaultTest.queryStallsWhileEveryReplicaOfAMiddleStageIsUnreachable` |

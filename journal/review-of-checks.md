@@ -295,9 +295,12 @@ It ran the tests that it changed and seven planted bugs, but no overload seed an
 | `AgentFaultScenario` accepts an agent that stops with "is compacted" | Only one incident compacts a topic, but every scenario accepted the error. **Restored** for the others. |
 | `FileVerifierTest` replaces the case of `BackupAttemptTest` with a previous backup | The former case refused a valid backup (N2545). But nothing showed any more that a backup gives its previous files to the verifier. **Restored:** the second backup must fail, or follow the repair. Without those files, it failed in 4 of 5 runs; the scrub can come first. |
 | U28's test declares the restore and reboots | Stricter there, but the former case had no test left. **Restored** as a second test, which passes. |
+| Overload seed 118 must meet `LIVE_WAN`, but may exceed `SPAN_COMPUTATIONS` (N460), which it had to meet. N842's expected failure moved to seed 114 | It could do so by any amount. **Narrowed** to 4 computations, so it is **weaker by one.** |
+| `ByteSpoolTest` waits 1 s before a second writer completes a fragment | **Weaker, and accepted.** The former rule rejected valid rows (N2680). The time in which U15 joins two lines has grown from one look to 1 s. |
+| `NodeProcess.waitUntilReady` repeats a call that gets `UNAVAILABLE` | **Weaker, and accepted.** A start is bounded by the test's timeout instead of 15 s. An exit or any other error still fails. |
 | K24's expected failure required an append to return within 1 s. Its replacement requires an error | **Weaker, and accepted.** The event loop waits for 10 s, and the test's clock passes any timeout. Reads have a new expected failure. |
 | `plant_bugs.py` skips a seed that also fails without the bug | **Weaker, and accepted.** A later seed must still fail only with the bug, and the skipped one is printed. The script no longer fails because of it. |
-| `trim-ignores-consumers` names another test; `unopened-copy-counts-as-absent` has 30 seeds instead of 11 | **Accepted.** Both are caught, but the former test and seeds had stopped catching them. |
+| `trim-ignores-consumers` names another test; `unopened-copy-counts-as-absent` has 30 seeds instead of 11 | **Accepted.** Both are caught. A cut-off region now suspends trimming, so the former test no longer reached the first. The seeds of the second shift with the schedule. |
 
 ### As strict
 
@@ -311,6 +314,7 @@ It ran the tests that it changed and seven planted bugs, but no overload seed an
 | `ScriptedCluster.releaseCluster` uses the issued token | The same assertions. Other tests show that the former token is refused. |
 | `NodeProcess` logs only standard error | The JVM's own output goes there too, so it still finds an `OutOfMemoryError`. |
 | `FileVerifierTest` expects the directory in the error, not the file | The error now also covers missing files. |
+| The far writer of `test_faults.py` knows only the nodes of its region | The same assertions. Its retry could cross the split, which does not apply to HTTP clients. |
 | The ingest model has `HAS_FOUNDERS` | Every former case remains with 0. Four cases and a planted bug are new. |
 | `DamagedSoleMemberTest`, `DistantHeadTest`, `PublishTimeoutTest`; the former expected failures of N817, N840, N2303, N2440, U48 and U54 | Stricter. |
 | The other tests | New signatures, fields and cases. |
@@ -342,7 +346,7 @@ It ran the tests that it changed and seven planted bugs, but no overload seed an
 | W4 | `AgentFaultTest` avoided or accepted failures | Restored, **except** that a required row may be in a gap file. |
 | W5 | Bugs without a test; no test of a real heap | Replaced by directed tests and `HeapAccountingTest`. **Open** for N880. |
 | W6 | Seeds were unpinned without a diagnosis; N723 had no test | Replaced by directed tests. **Open** for N831, whose cause is unknown. |
-| W7 | N504 had no test, and two planted bugs might escape | Replaced. |
+| W7 | N504 had no test, and two planted bugs might escape | Replaced. Both planted bugs are caught. |
 | W8 | Only random seeds checked that the replica with more input is used | Replaced by a case of `IncomparableVersionsTest`. |
 | W9 | A continued scan step was not recorded | Restored for its time. The head's step counts its rows and its span. |
 | W10 | `QueryDriver` accepted U9's gap; `AgentRestartTest` requires exit code 1 | The first is restored. The second is **open**. |
