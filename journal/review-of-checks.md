@@ -286,7 +286,7 @@ It ran `AgentFaultTest`, `ReleasedDataTest`, `RestoreHoldTest` and `TentativeHis
 ## From 341cd51f to 6ee1dcee
 
 Checked by a model that wrote none of these changes. It read the changed and deleted lines of the tests, checkers, planted bugs and models.
-It ran the tests that it changed and seven planted bugs, but no overload seed and no model. Every planted edit matches its file once. Nobody else has checked its restorations and new tests.
+It ran the tests that it changed and eight planted bugs, but no overload seed and no model. Every planted edit matches its file once. Nobody else has checked its restorations and new tests.
 
 ### Weaker
 
@@ -298,6 +298,8 @@ It ran the tests that it changed and seven planted bugs, but no overload seed an
 | Overload seed 118 must meet `LIVE_WAN`, but may exceed `SPAN_COMPUTATIONS` (N460), which it had to meet. N842's expected failure moved to seed 114 | It could do so by any amount. **Narrowed** to 4 computations, so it is **weaker by one.** |
 | `ByteSpoolTest` waits 1 s before a second writer completes a fragment | **Weaker, and accepted.** The former rule rejected valid rows (N2680). The time in which U15 joins two lines has grown from one look to 1 s. |
 | `NodeProcess.waitUntilReady` repeats a call that gets `UNAVAILABLE` | **Weaker, and accepted.** A start is bounded by the test's timeout instead of 15 s. An exit or any other error still fails. |
+| `Backup` changed, so the edit of `acknowledge-before-remote-fsync` matched nothing, which stops `plant_bugs.py` | **Restored.** The bug is caught. |
+| Two tests of a pipe in `AgentHandoverTest` have a timeout of 180 s, not 60 | **Weaker, and accepted.** Each starts several agents, and no assertion is about time. |
 | K24's expected failure required an append to return within 1 s. Its replacement requires an error | **Weaker, and accepted.** The event loop waits for 10 s, and the test's clock passes any timeout. Reads have a new expected failure. |
 | `plant_bugs.py` skips a seed that also fails without the bug | **Weaker, and accepted.** A later seed must still fail only with the bug, and the skipped one is printed. The script no longer fails because of it. |
 | `trim-ignores-consumers` names another test; `unopened-copy-counts-as-absent` has 30 seeds instead of 11 | **Accepted.** Both are caught. A cut-off region now suspends trimming, so the former test no longer reached the first. The seeds of the second shift with the schedule. |
@@ -315,6 +317,7 @@ It ran the tests that it changed and seven planted bugs, but no overload seed an
 | `NodeProcess` logs only standard error | The JVM's own output goes there too, so it still finds an `OutOfMemoryError`. |
 | `FileVerifierTest` expects the directory in the error, not the file | The error now also covers missing files. |
 | The far writer of `test_faults.py` knows only the nodes of its region | The same assertions. Its retry could cross the split, which does not apply to HTTP clients. |
+| `Workload.checkProgress` iterates by index | Stricter: it also waits for a query that is created meanwhile. |
 | The ingest model has `HAS_FOUNDERS` | Every former case remains with 0. Four cases and a planted bug are new. |
 | `DamagedSoleMemberTest`, `DistantHeadTest`, `PublishTimeoutTest`; the former expected failures of N817, N840, N2303, N2440, U48 and U54 | Stricter. |
 | The other tests | New signatures, fields and cases. |
