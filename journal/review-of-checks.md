@@ -283,7 +283,7 @@ It ran `AgentFaultTest`, `ReleasedDataTest`, `RestoreHoldTest` and `TentativeHis
 | `BacklogTransferTest`, `BufferMemoryTest`, `Placement` | As in the section on a15aac9a. |
 | The other tests and the test kit | New signatures, fields, query ids, ports and cases. The new simulated delays are 0 by default. |
 
-## From 341cd51f to 6ee1dcee
+## From 341cd51f to 50ada8d2
 
 Checked by a model that wrote none of these changes. It read the changed and deleted lines of the tests, checkers, planted bugs and models.
 It ran the tests that it changed and eight planted bugs, but no overload seed and no model. Every planted edit matches its file once. Nobody else has checked its restorations and new tests.
