@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import pandas as pd
+import yaml
 from local_cluster import REPOSITORY, LocalCluster, wait_until
 
 import australis
@@ -93,6 +94,14 @@ def has_change(paths: list[Path], change_type: str, name: str) -> bool:
     )
 
 
+def connect_to_region_only(cluster: LocalCluster, region: str) -> Client:
+    """A split does not apply to an HTTP client, which would otherwise retry at the nodes beyond it."""
+    nodes = yaml.safe_load((cluster.directory / "cluster.yaml").read_bytes())["nodes"]
+    urls = [node["url"] for node in nodes if node["region"] == region]
+    token = (cluster.directory / "admin.token").read_text().strip()
+    return Client(urls, token, ca_file=cluster.directory / "ca.crt", timeout=600)
+
+
 def test_each_transient_triggers_once_through_a_split_and_restarts(
     cluster: LocalCluster, client: Client, tmp_path: Path
 ) -> None:
@@ -115,9 +124,7 @@ def test_each_transient_triggers_once_through_a_split_and_restarts(
     near = LiveSource(client.open_writer("pulses", "near"))
     with ExitStack() as cleanup:
         executor = cleanup.enter_context(ThreadPoolExecutor())
-        far = cleanup.enter_context(australis.connect(cluster.directory, region="r03", timeout=600)).open_writer(
-            "pulses", "far"
-        )
+        far = cleanup.enter_context(connect_to_region_only(cluster, "r03")).open_writer("pulses", "far")
         cleanup.callback(cluster.run_command, "cluster", "heal")
         subscribers = [Subscriber(command, path) for command, path in zip(commands, output_files, strict=True)]
         for subscriber in subscribers:

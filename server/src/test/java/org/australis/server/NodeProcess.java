@@ -1,5 +1,6 @@
 package org.australis.server;
 
+import org.australis.core.AustralisException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -57,7 +58,16 @@ final class NodeProcess implements AutoCloseable {
     }
 
     void waitUntilReady() {
-        TestCluster.waitUntil(() -> client.getStatus().ready());
+        TestCluster.waitUntil(() -> {
+            assertThat(process.isAlive()).as("the node is running").isTrue();
+            try {
+                return client.getStatus().ready();
+            } catch (AustralisException exception) {
+                // The start of a JVM on a busy machine can outlast the timeout of one call.
+                assertThat(exception.code()).isEqualTo(AustralisException.Code.UNAVAILABLE);
+                return false;
+            }
+        });
     }
 
     HttpResponse<String> sendRequest(String method, String target, String body) {
