@@ -1,6 +1,5 @@
 package org.australis.server;
 
-import org.australis.core.AustralisException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.australis.client.AustralisClient;
+import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.NodeJvmOptions;

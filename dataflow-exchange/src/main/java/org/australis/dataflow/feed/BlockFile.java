@@ -11,6 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
+import org.australis.core.io.UnreadableDataException;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.time.Span;
@@ -188,7 +189,7 @@ final class BlockFile {
         RecordFile file = RecordFile.openForSalvage(storage, path, FileFormats.OUTPUT_LOG);
         try {
             return decodeBlock(file.readChunks(positions.getLong(index)));
-        } catch (AustralisException | UncheckedIOException exception) {
+        } catch (AustralisException | UnreadableDataException exception) {
             LOG.error("Quarantining a block: {}", exception.getMessage());
             positions.removeLong(index);
             blockStarts.removeLong(index);
@@ -297,7 +298,7 @@ final class BlockFile {
                     time,
                     (block, position) -> addToIndex(position, block));
             scanPosition = scanPosition < file.size() ? scanPosition : FULLY_INDEXED;
-        } catch (AustralisException | UncheckedIOException exception) {
+        } catch (AustralisException | UnreadableDataException exception) {
             LOG.error("Quarantining {} from byte {}: {}", path, scanPosition, exception.getMessage());
             scanPosition = FULLY_INDEXED;
         } finally {

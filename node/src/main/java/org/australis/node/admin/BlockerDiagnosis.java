@@ -95,6 +95,7 @@ final class BlockerDiagnosis {
                 blockers.addAll(sourceBlockers);
             } else if (input.cause() != MissingInput.Cause.PAUSED && pauseBlocker.isEmpty()) {
                 blockers.add(producerBlocker
+                        .map(blocker -> addSyncDuration(blocker, query))
                         .or(() -> diagnoseSyncs(input, query))
                         .or(() -> diagnoseNodes(input, listReplicas(query, _ -> true)))
                         .or(() -> HoleDiagnosis.findBlocker(input, activeStreams.getHoledStreamsByPartition()))
@@ -103,6 +104,13 @@ final class BlockerDiagnosis {
             }
         }
         return blockers;
+    }
+
+    private Blocker addSyncDuration(Blocker blocker, QueryEntry query) {
+        return diagnoseSyncs(blocker.input(), query)
+                .filter(_ -> blocker.cause() == Cause.DISK)
+                .map(syncs -> new Blocker(blocker.input(), Cause.DISK, syncs.detail() + "; " + blocker.detail()))
+                .orElse(blocker);
     }
 
     /** Groups the absent sites whose streams are behind {@code expectedFrontier} by the state of their sources. */
