@@ -9,3 +9,4 @@ Status: open
 | 10275 | b56fd92d | `correcting` 3 s after the last input became unreachable. Its steps have one row, and its link is saturated. |
 | 50429 | a70f39b5 | `stalled` on stage 1 although a site is reachable, with late rows |
 | 50641 | a70f39b5 | `tentative` 3 s after the last input became unreachable |
+| 94001230 | 4bbb672e | `correcting` 3 s after its only source fell silent, just after a replica crashed. `WrongStatusSimulationTest` expects it to fail. |

@@ -6,6 +6,7 @@ import org.australis.simulation.invariant.Violation.Severity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds of the soak that have shown bugs in the status. */
 class WrongStatusSimulationTest {
@@ -28,6 +29,12 @@ class WrongStatusSimulationTest {
     @Test
     void queryThatIsCreatedWhileAllSourcesAreSilentIsStalled() {
         verifySeed(4100061, Severity.WRONG_STATUS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N992", withExceptions = AssertionError.class)
+    void queryWhoseReplicaCrashesWhileItsSourceIsSilentIsStalled() {
+        verifySeed(94001230, Severity.WRONG_STATUS);
     }
 
     private static void verifySeed(long seed, Severity expectedSeverity) {
