@@ -6,3 +6,4 @@ Status: fixed
 - **Cause.** `BlockFile` took every I/O error for damage.
 - **Fix.** Only a failed checksum or a failed read of the device is damage, as in the ingest log. Any other error fails that read.
 - **Test.** `TransientReadErrorTest`.
+- **Remaining.** The tester's script passed in two of three runs. In the third, under load, a drain after the limit did not end, and a reader got no rows until a restart, after which it had all. That is not traced.

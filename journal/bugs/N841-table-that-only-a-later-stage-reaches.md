@@ -1,12 +1,10 @@
 # N841: tentative output lacks a table that only a later stage reaches
 
-Status: fixed for paths of up to two relays; the rest is [K28](K28-two-relays.md)
+Status: open
 
 - **Found by** [the model of later stages](../later-stages-model.md), as `ROLE_ONLY_WITHOUT_HEAD`. The simulation reproduces it.
-- **Cause.** The head runs all scans of a tree. Relays hide a partial split, but with two nodes between the head and the table's members, the search took 10 s or more.
-- **Fix.** The stages of a chain hear from each other, so the head already reaches the later stage through a relay. A stalled link now tries each such node as its second relay at once (`Connector.searchDistantRelay`).
-  The output in the test is stable again within 2 s.
-- **Rejected.** A second head at the later stage. Its tree omits its producers, so no version would have both tables. Asking every responsive node at once would multiply the connection attempts of a storm, in which no node is relayed.
-- **Remaining.** If three nodes lie between the head and the members, the table is absent and named, although stable output would pass.
-- **Cost.** During a partial split, one attempt per stalled link and relayed node, at most 20 per second and process.
-- **Test.** `DistantHeadTest.outputHasATableThatOnlyALaterStageReaches`.
+- **Cause.** The head runs all scans of a tree. A later stage becomes a head only while no earlier head has any input. Relays hide this unless two or more nodes lie between the head and the table's members.
+- **Undone fix,** 4ca91e1f. A stalled link tried each node that it reaches through a relay as its second relay at once, which passed the test. But just after healing, nodes are also reached through relays,
+  until their direct links return. Links then tried needless tunnels, and a live row was late in `IngestCommitPathTest.backlogDelaysNoLiveRowAtAHomeMemberWithASlowCpu`. A new attempt must tell a partial split from healing.
+- **Not attempted.** Routes could name the tables that their head reaches.
+- **Test.** `DistantHeadTest.outputHasATableThatOnlyALaterStageReaches` is expected to fail.

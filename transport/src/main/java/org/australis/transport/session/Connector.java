@@ -29,7 +29,6 @@ final class Connector {
     private final TrafficClass trafficClass;
     private final List<Attempt> directAttempts = new ArrayList<>();
     private final Map<String, Attempt> standbyAttemptsByRegion = new LinkedHashMap<>();
-    private final Map<String, Attempt> distantAttemptsByRelay = new LinkedHashMap<>();
     private @Nullable List<String> standbyRegions;
     private @Nullable Attempt searchAttempt;
     private @Nullable String lastRelayName;
@@ -81,11 +80,9 @@ final class Connector {
      * search, except by a client, whose address of the node may be outdated. The relay that another link to the node uses is tried at once.
      */
     void searchRelay(long now) {
-        searchDistantRelay(now);
         if (searchAttempt != null) {
             if (now - searchAttempt.startTime > timeouts.base().sessionTimeoutNanos()) {
-                searchAttempt.connection.close();
-                searchAttempt = null;
+                abandonSearch();
             }
             return;
         }
@@ -161,37 +158,13 @@ final class Connector {
             searchAttempt.connection.close();
             searchAttempt = null;
         }
-        distantAttemptsByRelay.values().forEach(Attempt::closeIfPending);
-        distantAttemptsByRelay.clear();
-    }
-
-    /**
-     * A node that is itself reached through a relay lies beyond a partial split, so it may reach what no neighbor does. Each is tried once,
-     * beside the search, after the standby tunnels and the first single relay have had their chance.
-     */
-    private void searchDistantRelay(long now) {
-        if (dialer.leadsToSecondRelay() || !isPathDown(now - timeouts.getLongestRoundTripNanos())) {
-            return;
-        }
-        RelayPool pool = messenger.getRelayPool();
-        for (String relayName : pool.listRelayedNodes()) {
-            Attempt attempt = distantAttemptsByRelay.get(relayName);
-            if (attempt == null && !relayName.equals(nodeName) && pool.tryAcquirePermit()) {
-                distantAttemptsByRelay.put(relayName, new Attempt(now, relayName, Path.Kind.RELAYED));
-            }
-        }
-        for (Attempt attempt : distantAttemptsByRelay.values()) {
-            if (now - attempt.startTime > timeouts.base().sessionTimeoutNanos()) {
-                attempt.closeIfPending();
-            }
-        }
     }
 
     /** A path through two relays is tried if {@code relayName} is known to need one, or once every region has failed as the only relay. */
     private boolean mayBeSecondRelay(String relayName) {
         return !dialer.leadsToSecondRelay()
                 && !messenger.isDirectlyReachable(relayName)
-                && (messenger.isReachedThroughRelay(relayName)
+                && (messenger.findRelayInUse(relayName) != null
                         || messenger.getRelaySelector().hasProbedAllRegions(nodeName));
     }
 
@@ -237,13 +210,6 @@ final class Connector {
                             this);
         }
 
-        void closeIfPending() {
-            if (path == null && !hasFailed) {
-                hasFailed = true;
-                connection.close();
-            }
-        }
-
         boolean needsReplacement(long now, boolean isUrgent) {
             boolean isPending = path == null && !hasFailed;
             return (path == null || path.isClosed)
@@ -271,7 +237,7 @@ final class Connector {
             if (relayName == null) {
                 directAttempts.remove(this);
                 abandonAttempts();
-            } else if (equals(searchAttempt)) {
+            } else if (kind == Path.Kind.RELAYED) {
                 searchAttempt = null;
             }
             if (kind != Path.Kind.STANDBY_RELAYED) {
@@ -307,7 +273,7 @@ final class Connector {
                 directAttempts.remove(this);
                 unansweredSinceTime = NEVER;
                 refusedSinceTime = Math.min(refusedSinceTime, getTime());
-            } else if (equals(searchAttempt)) {
+            } else if (kind == Path.Kind.RELAYED) {
                 searchAttempt = null;
             }
         }

@@ -22,7 +22,6 @@ final class RelayPool {
     private final ClusterConfig config;
     private final String localRegion;
     private final Map<String, Relay> relaysByRegion = new LinkedHashMap<>();
-    private @Nullable List<String> relayedNodes;
     private boolean hasPermit;
 
     /** Its session names no target, and only holds the link open. */
@@ -73,17 +72,6 @@ final class RelayPool {
                 : null;
     }
 
-    /** Returns the nodes that this process hears from through a relay, as of this tick. */
-    List<String> listRelayedNodes() {
-        if (relayedNodes == null) {
-            relayedNodes = config.nodes().stream()
-                    .map(ClusterConfig.Node::name)
-                    .filter(messenger::isReachedThroughRelay)
-                    .toList();
-        }
-        return relayedNodes;
-    }
-
     /** Limits the tunnels that nothing needs yet to one per tick, so that healing causes no burst of handshakes. */
     boolean tryAcquirePermit() {
         boolean hadPermit = hasPermit;
@@ -93,7 +81,6 @@ final class RelayPool {
 
     void tick(long now) {
         hasPermit = true;
-        relayedNodes = null;
         LinkTimeouts timeouts = messenger.getTimeouts();
         for (String region : List.copyOf(relaysByRegion.keySet())) {
             Relay relay = Objects.requireNonNull(relaysByRegion.get(region));

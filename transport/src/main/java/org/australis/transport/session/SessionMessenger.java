@@ -327,11 +327,6 @@ public final class SessionMessenger implements Messenger {
         return peer != null && peer.isReachable() && peer.getLinks().stream().noneMatch(Link::isRelayed);
     }
 
-    boolean isReachedThroughRelay(String nodeName) {
-        Peer peer = peers.get(nodeName);
-        return peer != null && peer.isReachable() && peer.getLinks().stream().anyMatch(Link::isRelayed);
-    }
-
     private List<Link> listLinks() {
         List<Link> links = new ArrayList<>();
         peers.values().forEach(peer -> links.addAll(peer.getLinks()));
