@@ -21,8 +21,16 @@ committed one (records were lost, or repeated if it was the state's); and Kafka 
 
 **Cost.** Two more round trips per transaction, and 1 s if another producer holds a transaction open in one of the partitions.
 
-**Not covered.** A transaction that an earlier release left hanging fails with its offset. So that the repair is not recursive, a marker that the broker loses from the copy itself, or at a change of the producer id, is not
-repaired: consumers or `publish` wait there until an operator aborts it.
+**Copies and replaced producer ids.** At first only the current producer id was searched, so a marker that was lost from a copy, or at a change of that id, needed an operator, whose abort lost records.
+Since Kafka 4.0 each commit raises the epoch, and the id changes after 32,767 of them.
+
+- A transaction hangs if it is open before and after its coordinator has no active one. That test holds for any id.
+- A copy uses the first of `ID.repair`, `ID.repair.repair` and so on that has no open transaction. The coordinator therefore still knows the outcome of a copy that hangs.
+- A producer id that no coordinator knows is the publisher's if it wrote its state, or the offsets that the state names.
+- The single id of the copies had also kept two publishers from copying at once. Now the later of two copies in the state topic aborts.
+
+**Not covered.** A transaction that an earlier release left hanging fails with its offset. A transaction that had not committed, of a replaced producer id and without a hanging state, cannot be told from another program's.
+It waits for an operator, whose abort is its right outcome. See also N2364.
 
 **Tests.** In `PublishTimeoutTest`: `aTransactionWhoseMarkersKafkaHasLostIsAborted`, `aTransactionThatLacksOnlyTheMarkerOfItsStateIsCommitted`, `aTransactionThatLacksOnlyTheMarkerOfItsOutputKeepsItsOutcome`
-and `anAbortDoesNotCoverTheCommittedTransactionWhoseMarkerIsLost`.
+`anAbortDoesNotCoverTheCommittedTransactionWhoseMarkerIsLost`, `aCopyWhoseMarkerIsLostIsRepairedInTurn` and `aTransactionOfAReplacedProducerIdIsRepaired`.

@@ -23,7 +23,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeProducersResult.PartitionProducerState;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -365,6 +367,58 @@ class PublishTimeoutTest extends SingleNodeFixture {
         assertThat(readFirstValues("blocked")).hasSize(1);
     }
 
+    /** The cases share two restarts of the broker. The second removes a marker of the copy, and what follows it. */
+    @Test
+    void aCopyWhoseMarkerIsLostIsRepairedInTurn() throws Exception {
+        List<String> names = List.of("copy_output", "copy_state", "copy_both", "state_copy");
+        for (String name : names) {
+            publishClosedTable(name);
+        }
+        truncateLogs(Map.of(
+                "copy_output", 1, "copy_state", 1, "copy_both", 1, "state_copy.australis-state", ALL_BUT_LAST_BATCH));
+        for (String name : names) {
+            assertThat(runCommand(createPublishCommand(name)).assertSuccess().errors())
+                    .contains("replaced it with a copy");
+            waitForState(name + ".repair", TransactionState.COMPLETE_COMMIT);
+        }
+        truncateLogs(Map.of(
+                "copy_output",
+                2,
+                "copy_state",
+                3,
+                "copy_state.australis-state",
+                ALL_BUT_LAST_BATCH,
+                "copy_both",
+                2,
+                "copy_both.australis-state",
+                ALL_BUT_LAST_BATCH,
+                "state_copy.australis-state",
+                readBatches("state_copy.australis-state").size() - 2));
+
+        for (String name : names) {
+            assertPublishedOnce(name);
+        }
+    }
+
+    /** Kafka replaces a producer id at its last epoch, and when its transactional id expires. The cases share one restart of the broker. */
+    @Test
+    void aTransactionOfAReplacedProducerIdIsRepaired() throws Exception {
+        List<String> names = List.of("old_output", "old_state", "old_both");
+        for (String name : names) {
+            publishClosedTable(name);
+        }
+        broker.close();
+        keepOpenBatchOfUnknownProducer("old_output", 0);
+        keepOpenBatchOfUnknownProducer("old_state.australis-state", 2);
+        keepOpenBatchOfUnknownProducer("old_both", 0);
+        keepOpenBatchOfUnknownProducer("old_both.australis-state", 2);
+        broker.crashAndRestart();
+
+        for (String name : names) {
+            assertPublishedOnce(name);
+        }
+    }
+
     /** The first publisher lacks its marker in the output topic, and the second in the state topic. */
     @Test
     @ExpectedToFail(value = "N2364", withExceptions = AssertionError.class)
@@ -464,6 +518,49 @@ class PublishTimeoutTest extends SingleNodeFixture {
         return batch.slice(producerIdOffset, Long.BYTES + Short.BYTES);
     }
 
+    /** Truncates the log after batch {@code index}, and gives that a producer id that no coordinator knows. */
+    private static void keepOpenBatchOfUnknownProducer(String topic, int index) throws IOException {
+        List<ByteBuffer> batches = readBatches(topic).subList(0, index + 1);
+        ByteBuffer batch = batches.getLast();
+        getProducerIdAndEpoch(batch).putLong(0, 1L << 40);
+        int checksumOffset = 17;
+        CRC32C checksum = new CRC32C();
+        checksum.update(batch.duplicate().position(checksumOffset + Integer.BYTES));
+        batch.putInt(checksumOffset, (int) checksum.getValue());
+        writeBatches(topic, batches);
+    }
+
+    private static void publishClosedTable(String name) throws Exception {
+        createTable(name, 1);
+        broker.createTopic(name, 1);
+        runCommand("ingest", name, writeFile("1,1,10"), "--close").assertSuccess();
+        runCommand(createPublishCommand(name)).assertSuccess();
+        waitForState(name, TransactionState.COMPLETE_COMMIT);
+    }
+
+    /** Runs the publisher, and requires that no transaction stays open and that a consumer reads the row once. */
+    private static void assertPublishedOnce(String name) throws Exception {
+        runCommand(createPublishCommand(name)).assertSuccess();
+        TopicPartition partition = new TopicPartition(name, 0);
+        try (Admin admin = broker.createAdmin();
+                KafkaConsumer<String, String> consumer = broker.createConsumer(name)) {
+            assertThat(admin.describeProducers(List.of(partition, new TopicPartition(name + ".australis-state", 0)))
+                            .all()
+                            .get()
+                            .values())
+                    .flatMap(PartitionProducerState::activeProducers)
+                    .as(name)
+                    .allMatch(
+                            producer -> producer.currentTransactionStartOffset().isEmpty());
+            long endOffset = consumer.endOffsets(List.of(partition)).get(partition);
+            int recordCount = 0;
+            while (consumer.position(partition) < endOffset) {
+                recordCount += consumer.poll(Duration.ofMillis(100)).count();
+            }
+            assertThat(recordCount).as(name).isEqualTo(1);
+        }
+    }
+
     private static Path getLogFile(String topic) {
         return directory.resolve("kafka/data/" + topic + "-0/" + "0".repeat(20) + ".log");
     }
@@ -516,15 +613,9 @@ class PublishTimeoutTest extends SingleNodeFixture {
     /** Truncates the log of each topic to its first batches, which removes the commit marker of the row's transaction. */
     private static void assertPublishedAfterLostMarkers(String name, Map<String, Integer> batchCountsByTopic)
             throws Exception {
-        createTable(name, 1);
-        broker.createTopic(name, 1);
-        runCommand("ingest", name, writeFile("1,1,10"), "--close").assertSuccess();
-        Object[] command = createPublishCommand(name);
-        runCommand(command).assertSuccess();
-        waitForState(name, TransactionState.COMPLETE_COMMIT);
+        publishClosedTable(name);
         truncateLogs(batchCountsByTopic);
-        runCommand(command).assertSuccess();
-        assertThat(readFirstValues(name)).hasSize(1);
+        assertPublishedOnce(name);
     }
 
     private static void truncateLogs(Map<String, Integer> batchCountsByTopic) throws Exception {

@@ -1,28 +1,31 @@
 package org.australis.connectors.kafka;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,40 @@ final class HangingTransactions implements AutoCloseable {
     private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(5);
     private static final long MAX_POLL_DELAY_MILLIS = 200;
 
+    private static final String REPAIR_SUFFIX = ".repair";
+    private static final Set<TransactionState> ACTIVE_STATES = Set.of(
+            TransactionState.ONGOING,
+            TransactionState.PREPARE_COMMIT,
+            TransactionState.PREPARE_ABORT,
+            TransactionState.PREPARE_EPOCH_FENCE);
+
+    /**
+     * A transaction without a marker in {@code partition}.
+     *
+     * @param description that of its transactional id, or null if no coordinator knows its producer id
+     */
+    record OpenTransaction(
+            TopicPartition partition,
+            ProducerState producer,
+            @Nullable TransactionDescription description) {
+        long getStartOffset() {
+            return producer.currentTransactionStartOffset().orElseThrow();
+        }
+
+        boolean startsIn(List<OffsetRange> ranges) {
+            return ranges.stream()
+                    .anyMatch(range ->
+                            range.partition() == partition.partition() && range.containsOffset(getStartOffset()));
+        }
+
+        /** A new producer raises the epoch and forgets the outcome. Since Kafka 4.0, a commit raises the epoch too. */
+        boolean isKnownToBeCommitted() {
+            return description != null
+                    && description.state() == TransactionState.COMPLETE_COMMIT
+                    && description.producerEpoch() - producer.producerEpoch() <= 1;
+        }
+    }
+
     private final Admin admin;
     private final String transactionalId;
 
@@ -44,52 +81,66 @@ final class HangingTransactions implements AutoCloseable {
         transactionalId = output.transactionalId();
     }
 
-    /** Returns the last transaction if it has committed. Call it before {@code initTransactions}, at which the coordinator forgets it. */
-    @Nullable
-    TransactionDescription findLastCommit() throws InterruptedException {
+    /** Returns whether the last transaction has committed. Call it before {@code initTransactions}, at which the coordinator forgets it. */
+    boolean hasCommitted() throws InterruptedException {
         try {
-            TransactionDescription last = describeTransaction();
-            return last.state() == TransactionState.COMPLETE_COMMIT ? last : null;
+            return describeTransaction(transactionalId).state() == TransactionState.COMPLETE_COMMIT;
         } catch (KafkaException exception) {
             if (exception.getCause() instanceof TimeoutException timeout) {
                 throw timeout;
             }
             // The id is new, or initTransactions reports the same error.
-            return null;
+            return false;
         }
-    }
-
-    /** Returns the transaction of {@code lastCommit} if {@code partition} lacks its marker. Since Kafka 4.0, each commit raises the epoch. */
-    @Nullable
-    ProducerState findOpenCommit(TopicPartition partition, TransactionDescription lastCommit)
-            throws InterruptedException {
-        return findOpenTransactions(
-                        List.of(partition),
-                        state -> state.producerId() == lastCommit.producerId()
-                                && state.producerEpoch() + 1 == lastCommit.producerEpoch())
-                .get(partition);
     }
 
     /**
-     * Returns the hanging transactions of earlier producers. Each had its outcome before this call, so a state that is read
-     * afterwards reflects it. Call it after {@code initTransactions}, and before any transaction.
+     * Returns the hanging transactions of this id and its repairs, and those of producer ids that no coordinator knows: Kafka
+     * replaces a producer id at its last epoch, and when its transactional id expires. Each was open before and after its
+     * coordinator had no active transaction. So it had its outcome before this call, and a state that is read afterwards reflects it.
      */
-    Map<TopicPartition, ProducerState> findTransactions(List<TopicPartition> partitions) throws InterruptedException {
-        try {
-            TransactionDescription current = describeTransaction();
-            Map<TopicPartition, ProducerState> open =
-                    findOpenTransactions(partitions, state -> state.producerId() == current.producerId());
-            if (current.state() != TransactionState.EMPTY
-                    || open.values().stream().anyMatch(state -> state.producerEpoch() >= current.producerEpoch())) {
-                throw new KafkaException("another publisher has taken over transactional id '" + transactionalId + "'");
-            }
+    List<OpenTransaction> findTransactions(List<TopicPartition> partitions) throws InterruptedException {
+        List<OpenTransaction> open = findOpenTransactions(partitions);
+        if (open.isEmpty()) {
             return open;
-        } catch (KafkaException exception) {
-            if (exception.getCause() instanceof UnsupportedVersionException) {
-                return Map.of();
-            }
-            throw exception;
         }
+        Map<Long, TransactionDescription> descriptions = new HashMap<>();
+        TransactionDescription current = describeTransaction(transactionalId);
+        descriptions.put(current.producerId(), current);
+        describeRepairs().forEach(repair -> descriptions.put(repair.producerId(), repair));
+        Set<Long> knownProducerIds = listKnownProducerIds(open);
+        List<OpenTransaction> hanging = new ArrayList<>();
+        for (OpenTransaction transaction : open) {
+            long producerId = transaction.producer().producerId();
+            TransactionDescription description = descriptions.get(producerId);
+            boolean isInactive = description == null
+                    ? !knownProducerIds.contains(producerId)
+                    : !ACTIVE_STATES.contains(description.state());
+            if (isInactive && isOpen(transaction)) {
+                hanging.add(new OpenTransaction(transaction.partition(), transaction.producer(), description));
+            }
+        }
+        return hanging;
+    }
+
+    /** Call it after {@code initTransactions}, and before any transaction. */
+    void requireNoSuccessor() throws InterruptedException {
+        if (describeTransaction(transactionalId).state() != TransactionState.EMPTY) {
+            throw new KafkaException("another publisher has taken over transactional id '" + transactionalId + "'");
+        }
+    }
+
+    /** Returns the first id for a repair that has no open transaction in {@code partitions}, which its next marker would decide too. */
+    String findFreeRepairId(List<TopicPartition> partitions) throws InterruptedException {
+        List<OpenTransaction> open = findOpenTransactions(partitions);
+        String id = transactionalId + REPAIR_SUFFIX;
+        for (TransactionDescription repair : describeRepairs()) {
+            if (open.stream().noneMatch(transaction -> transaction.producer().producerId() == repair.producerId())) {
+                break;
+            }
+            id += REPAIR_SUFFIX;
+        }
+        return id;
     }
 
     /** Waits until the transactions with these offsets have their markers. Throws a retriable exception if one hangs. */
@@ -104,11 +155,10 @@ final class HangingTransactions implements AutoCloseable {
                     .map(Map.Entry::getKey)
                     .toList();
             if (waitTime.compareTo(MARKER_DELAY) > 0) {
-                pending = fetchOpenTransactions(
-                                pending,
-                                (partition, state) -> rangesByPartition.getOrDefault(partition, List.of()).stream()
-                                        .anyMatch(range -> range.containsOffset(getStartOffset(state))))
-                        .keySet();
+                pending = fetchOpenTransactions(pending).stream()
+                        .filter(open -> open.startsIn(rangesByPartition.getOrDefault(open.partition(), List.of())))
+                        .map(OpenTransaction::partition)
+                        .collect(Collectors.toSet());
             }
             if (!pending.isEmpty() && waitTime.compareTo(MARKER_TIMEOUT) > 0) {
                 throw new TimeoutException("a committed transaction has no marker in " + pending);
@@ -118,20 +168,19 @@ final class HangingTransactions implements AutoCloseable {
     }
 
     /** The broker refuses it if a later epoch has written to the partition. */
-    void abortTransaction(TopicPartition partition, ProducerState state) throws InterruptedException {
+    void abortTransaction(OpenTransaction hanging) throws InterruptedException {
+        ProducerState producer = hanging.producer();
         await(admin.abortTransaction(new AbortTransactionSpec(
-                        partition,
-                        state.producerId(),
-                        (short) state.producerEpoch(),
-                        state.coordinatorEpoch().orElse(0)))
+                        hanging.partition(),
+                        producer.producerId(),
+                        (short) producer.producerEpoch(),
+                        producer.coordinatorEpoch().orElse(0)))
                 .all());
     }
 
-    /** Returns whether a transaction that {@link #findTransactions} has returned is still open. */
-    boolean isOpen(TopicPartition partition, ProducerState hanging) throws InterruptedException {
-        return !fetchOpenTransactions(
-                        List.of(partition), (_, state) -> getStartOffset(state) == getStartOffset(hanging))
-                .isEmpty();
+    boolean isOpen(OpenTransaction transaction) throws InterruptedException {
+        return fetchOpenTransactions(List.of(transaction.partition())).stream()
+                .anyMatch(open -> open.getStartOffset() == transaction.getStartOffset());
     }
 
     /** A consumer's end offset would not do: another producer's open transaction can hold it below a committed record. */
@@ -140,29 +189,48 @@ final class HangingTransactions implements AutoCloseable {
                 .get(partition));
     }
 
-    static long getStartOffset(ProducerState state) {
-        return state.currentTransactionStartOffset().orElseThrow();
-    }
-
     @Override
     public void close() {
         admin.close(Duration.ZERO);
     }
 
     /** Describing producers needs a further permission, so it is left for a partition with an open transaction. */
-    private Map<TopicPartition, ProducerState> findOpenTransactions(
-            List<TopicPartition> partitions, Predicate<ProducerState> filter) throws InterruptedException {
+    private List<OpenTransaction> findOpenTransactions(List<TopicPartition> partitions) throws InterruptedException {
         Map<TopicPartition, Long> stableEnds = fetchEndOffsets(partitions, IsolationLevel.READ_COMMITTED);
         Map<TopicPartition, Long> ends = fetchEndOffsets(partitions, IsolationLevel.READ_UNCOMMITTED);
-        return fetchOpenTransactions(
-                partitions.stream()
-                        .filter(partition -> !Objects.equals(stableEnds.get(partition), ends.get(partition)))
-                        .toList(),
-                (_, state) -> filter.test(state));
+        return fetchOpenTransactions(partitions.stream()
+                .filter(partition -> !Objects.equals(stableEnds.get(partition), ends.get(partition)))
+                .toList());
     }
 
-    private TransactionDescription describeTransaction() throws InterruptedException {
-        return await(admin.describeTransactions(List.of(transactionalId)).description(transactionalId));
+    private TransactionDescription describeTransaction(String id) throws InterruptedException {
+        return await(admin.describeTransactions(List.of(id)).description(id));
+    }
+
+    /** Describes the ids of repairs in their order of use, up to the first that is unused or not permitted. */
+    private List<TransactionDescription> describeRepairs() throws InterruptedException {
+        List<TransactionDescription> repairs = new ArrayList<>();
+        try {
+            for (String id = transactionalId + REPAIR_SUFFIX; ; id += REPAIR_SUFFIX) {
+                repairs.add(describeTransaction(id));
+            }
+        } catch (KafkaException exception) {
+            if (exception.getCause() instanceof TransactionalIdNotFoundException
+                    || exception.getCause() instanceof TransactionalIdAuthorizationException) {
+                return repairs;
+            }
+            throw exception;
+        }
+    }
+
+    private Set<Long> listKnownProducerIds(List<OpenTransaction> open) throws InterruptedException {
+        ListTransactionsOptions options = new ListTransactionsOptions()
+                .filterProducerIds(open.stream()
+                        .map(transaction -> transaction.producer().producerId())
+                        .toList());
+        return await(admin.listTransactions(options).all()).stream()
+                .map(TransactionListing::producerId)
+                .collect(Collectors.toSet());
     }
 
     Map<TopicPartition, Long> fetchEndOffsets(Collection<TopicPartition> partitions, IsolationLevel isolationLevel)
@@ -177,18 +245,17 @@ final class HangingTransactions implements AutoCloseable {
                         Map.Entry::getKey, entry -> entry.getValue().offset()));
     }
 
-    private Map<TopicPartition, ProducerState> fetchOpenTransactions(
-            Collection<TopicPartition> partitions, BiPredicate<TopicPartition, ProducerState> filter)
+    private List<OpenTransaction> fetchOpenTransactions(Collection<TopicPartition> partitions)
             throws InterruptedException {
-        Map<TopicPartition, ProducerState> states = new HashMap<>();
+        List<OpenTransaction> open = new ArrayList<>();
         if (!partitions.isEmpty()) {
             await(admin.describeProducers(partitions).all())
                     .forEach((partition, producers) -> producers.activeProducers().stream()
-                            .filter(state ->
-                                    state.currentTransactionStartOffset().isPresent() && filter.test(partition, state))
-                            .forEach(state -> states.put(partition, state)));
+                            .filter(producer ->
+                                    producer.currentTransactionStartOffset().isPresent())
+                            .forEach(producer -> open.add(new OpenTransaction(partition, producer, null))));
         }
-        return states;
+        return open;
     }
 
     private <T> T await(KafkaFuture<T> future) throws InterruptedException {

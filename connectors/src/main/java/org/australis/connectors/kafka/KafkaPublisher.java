@@ -89,21 +89,16 @@ public final class KafkaPublisher {
     }
 
     private void publishUntilEnd(HangingTransactions transactions) throws InterruptedException {
-        TransactionDescription lastCommit = transactions.findLastCommit();
-        if (lastCommit != null) {
+        TransactionRepairer repairer = new TransactionRepairer(output, stateTopic, transactions, messages);
+        if (transactions.hasCommitted()) {
             hasConnected = true;
-            try (TransactionRepairer repairer = new TransactionRepairer(output, stateTopic, transactions, messages)) {
-                repairer.repairLastCommit(lastCommit);
-            }
+            repairer.repairLastCommit();
         }
         try (TransactionWriter writer = new TransactionWriter(output.settings(), output.transactionalId())) {
             hasConnected = true;
             Connection connection = new Connection(writer, transactions);
-            List<byte[]> state;
-            try (TransactionRepairer repairer = new TransactionRepairer(output, stateTopic, transactions, messages)) {
-                state = repairer.loadRepairedState();
-                writer.adoptRanges(repairer.fetchStoredRanges());
-            }
+            List<byte[]> state = repairer.loadRepairedState();
+            writer.adoptRanges(repairer.fetchStoredRanges());
             EventEncoder encoder = createEncoder(state);
             // An earlier --from corrects the stored one while nothing is published. A later one would skip rows.
             if (state.isEmpty()

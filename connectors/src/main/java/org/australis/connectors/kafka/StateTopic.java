@@ -180,7 +180,7 @@ final class StateTopic {
                 .toList();
     }
 
-    private boolean isOwnRecord(ConsumerRecord<byte[], byte[]> record) {
+    boolean isOwnRecord(ConsumerRecord<byte[], byte[]> record) {
         String key = record.key() == null ? "" : new String(record.key(), StandardCharsets.UTF_8);
         return key.substring(key.indexOf(' ') + 1).equals(output.transactionalId());
     }

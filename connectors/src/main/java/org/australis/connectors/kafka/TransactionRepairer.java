@@ -3,12 +3,13 @@ package org.australis.connectors.kafka;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.admin.ProducerState;
-import org.apache.kafka.clients.admin.TransactionDescription;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -16,14 +17,16 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.australis.connectors.kafka.HangingTransactions.OpenTransaction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a hanging transaction the outcome that it has in its other partitions. A client can write only an abort marker, so
- * committed records are first copied. The copies have a transactional id of their own, whose abort leaves the originals open.
- * Each step can be repeated after a crash.
+ * committed records are first copied. A copy has a transactional id without a hanging transaction, so its abort leaves the
+ * original open, and it can hang and be repaired in turn. Each step can be repeated after a crash.
  */
-final class TransactionRepairer implements AutoCloseable {
+final class TransactionRepairer {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
     /** Exceeds Kafka's default timeout of another producer's transaction, which can delay a read. */
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(90);
@@ -33,8 +36,10 @@ final class TransactionRepairer implements AutoCloseable {
     private final HangingTransactions transactions;
     private final Consumer<String> messages;
 
+    /** The producer ids of hanging states. They identify a transaction in the output whose coordinator has forgotten them. */
+    private final Set<Long> ownProducerIds = new HashSet<>();
+
     private List<TopicPartition> outputPartitions = List.of();
-    private @Nullable TransactionWriter copyWriter;
 
     TransactionRepairer(
             KafkaOutput output, StateTopic stateTopic, HangingTransactions transactions, Consumer<String> messages) {
@@ -45,16 +50,17 @@ final class TransactionRepairer implements AutoCloseable {
     }
 
     /**
-     * Replaces the state of {@code lastCommit} if it hangs. Call it before {@code initTransactions}, at which the coordinator forgets the
+     * Replaces the state of the last commit if it hangs. Call it before {@code initTransactions}, at which the coordinator forgets the
      * outcome. After that only a read of the output shows it, which can wait for another publisher's repair.
      */
-    void repairLastCommit(TransactionDescription lastCommit) throws InterruptedException {
+    void repairLastCommit() throws InterruptedException {
         stateTopic.prepareTopic();
-        ProducerState hanging = transactions.findOpenCommit(stateTopic.getPartition(), lastCommit);
-        if (hanging != null) {
-            List<StateTopic.StoredState> entry = readHangingEntry(hanging);
-            if (entry.getFirst().outputRanges() != null) {
-                copyState(entry, hanging);
+        for (OpenTransaction hanging : transactions.findTransactions(List.of(stateTopic.getPartition()))) {
+            if (hanging.isKnownToBeCommitted()) {
+                List<StateTopic.StoredState> entry = readHangingEntry(hanging);
+                if (entry.getFirst().outputRanges() != null) {
+                    copyState(entry, hanging);
+                }
             }
         }
     }
@@ -63,31 +69,26 @@ final class TransactionRepairer implements AutoCloseable {
     List<byte[]> loadRepairedState() throws InterruptedException {
         try (KafkaConsumer<byte[], byte[]> consumer = output.settings().createConsumer(null)) {
             outputPartitions = TopicConsumer.listPartitions(consumer, output.topic());
-            List<TopicPartition> partitions = new ArrayList<>(outputPartitions);
-            partitions.add(stateTopic.getPartition());
             stateTopic.prepareTopic();
+            TopicPartition statePartition = stateTopic.getPartition();
             while (true) {
-                Map<TopicPartition, ProducerState> hanging = transactions.findTransactions(partitions);
-                ProducerState hangingState = hanging.get(stateTopic.getPartition());
+                List<OpenTransaction> hanging = findTransactionsAsOwner();
+                OpenTransaction hangingState = findOwnState(hanging);
                 if (hangingState != null) {
                     repairState(consumer, hangingState, hanging);
                     continue;
                 }
-                TopicPartition statePartition = stateTopic.getPartition();
                 consumer.assign(List.of(statePartition));
                 consumer.seekToBeginning(List.of(statePartition));
                 stateTopic.resetState();
-                visitRecords(
-                        consumer,
-                        statePartition,
-                        transactions.fetchHighWatermark(statePartition),
-                        stateTopic::loadRecord);
-                if (hanging.isEmpty()) {
+                long stateEndOffset = transactions.fetchHighWatermark(statePartition);
+                visitRecords(consumer, statePartition, stateEndOffset, stateTopic::loadRecord);
+                OpenTransaction hangingOutput =
+                        hanging.stream().filter(this::isOwnOutput).findFirst().orElse(null);
+                if (hangingOutput == null) {
                     return stateTopic.listEntries();
                 }
-                Map.Entry<TopicPartition, ProducerState> first =
-                        hanging.entrySet().iterator().next();
-                repairOutput(first.getKey(), first.getValue());
+                repairOutput(hangingOutput, stateEndOffset);
             }
         }
     }
@@ -101,8 +102,7 @@ final class TransactionRepairer implements AutoCloseable {
         ranges.put(stateTopic.getPartition(), List.of(stateTopic.getLastEntryRange()));
         Map<TopicPartition, Long> ends =
                 transactions.fetchEndOffsets(outputPartitions, IsolationLevel.READ_UNCOMMITTED);
-        for (OffsetRange range : Objects.requireNonNullElse(
-                stateTopic.getLastEntry().getFirst().listAllRanges(), List.<OffsetRange>of())) {
+        for (OffsetRange range : listStoredRanges()) {
             TopicPartition partition = new TopicPartition(output.topic(), range.partition());
             if (range.lastOffset() < ends.getOrDefault(partition, 0L)) {
                 ranges.computeIfAbsent(partition, _ -> new ArrayList<>()).add(range);
@@ -111,115 +111,184 @@ final class TransactionRepairer implements AutoCloseable {
         return ranges;
     }
 
-    @Override
-    public void close() {
-        if (copyWriter != null) {
-            copyWriter.close();
+    private List<OffsetRange> listStoredRanges() {
+        List<StateTopic.StoredState> entry = stateTopic.getLastEntry();
+        return entry.isEmpty()
+                ? List.of()
+                : Objects.requireNonNullElse(entry.getFirst().listAllRanges(), List.of());
+    }
+
+    /** Kafka before 3.0 cannot describe transactions. */
+    private List<OpenTransaction> findTransactionsAsOwner() throws InterruptedException {
+        try {
+            List<OpenTransaction> hanging = transactions.findTransactions(listPartitions());
+            transactions.requireNoSuccessor();
+            return hanging;
+        } catch (KafkaException exception) {
+            if (exception.getCause() instanceof UnsupportedVersionException) {
+                return List.of();
+            }
+            throw exception;
         }
+    }
+
+    private List<TopicPartition> listPartitions() {
+        List<TopicPartition> partitions = new ArrayList<>(outputPartitions);
+        partitions.add(stateTopic.getPartition());
+        return partitions;
+    }
+
+    private @Nullable OpenTransaction findOwnState(List<OpenTransaction> hanging) {
+        for (OpenTransaction transaction : hanging) {
+            long offset = transaction.getStartOffset();
+            if (transaction.partition().equals(stateTopic.getPartition())
+                    && (transaction.description() != null || hasOwnState(offset, offset + 1))) {
+                ownProducerIds.add(transaction.producer().producerId());
+                return transaction;
+            }
+        }
+        return null;
+    }
+
+    private boolean isOwnOutput(OpenTransaction hanging) {
+        return !hanging.partition().equals(stateTopic.getPartition())
+                && (hanging.description() != null
+                        || ownProducerIds.contains(hanging.producer().producerId())
+                        || hanging.startsIn(listStoredRanges()));
+    }
+
+    private boolean hasOwnState(long startOffset, long endOffset) {
+        return readUncommitted(stateTopic.getPartition(), startOffset, endOffset).stream()
+                .anyMatch(stateTopic::isOwnRecord);
     }
 
     /** If no output partition has a commit marker, an abort is right whatever the outcome was: records and state vanish together. */
     private void repairState(
-            KafkaConsumer<byte[], byte[]> consumer,
-            ProducerState hangingState,
-            Map<TopicPartition, ProducerState> hanging)
+            KafkaConsumer<byte[], byte[]> consumer, OpenTransaction hangingState, List<OpenTransaction> hanging)
             throws InterruptedException {
-        TopicPartition partition = stateTopic.getPartition();
         List<StateTopic.StoredState> entry = readHangingEntry(hangingState);
-        for (OffsetRange range : requireRanges(entry.getFirst().outputRanges(), partition, hangingState)) {
-            TopicPartition outputPartition = new TopicPartition(output.topic(), range.partition());
-            if (!hanging.containsKey(outputPartition)) {
-                long offset = range.lastOffset();
-                if (readRecords(consumer, outputPartition, offset, offset + 1).isEmpty()) {
-                    break;
-                }
-                copyState(entry, hangingState);
-                return;
-            }
+        List<OffsetRange> ranges = requireRanges(entry.getFirst().outputRanges(), hangingState);
+        Set<TopicPartition> partitionsWithoutMarker = hanging.stream()
+                .filter(transaction -> transaction.producer().producerId()
+                                == hangingState.producer().producerId()
+                        || transaction.startsIn(ranges))
+                .map(OpenTransaction::partition)
+                .collect(Collectors.toSet());
+        if (hangingState.isKnownToBeCommitted() || isCommitted(consumer, ranges, partitionsWithoutMarker)) {
+            copyState(entry, hangingState);
+        } else {
+            abortTransaction(hangingState);
         }
-        abortTransaction(partition, hangingState);
     }
 
-    private List<StateTopic.StoredState> readHangingEntry(ProducerState hanging) throws InterruptedException {
+    private boolean isCommitted(
+            KafkaConsumer<byte[], byte[]> consumer,
+            List<OffsetRange> ranges,
+            Set<TopicPartition> partitionsWithoutMarker) {
+        for (OffsetRange range : ranges) {
+            TopicPartition partition = new TopicPartition(output.topic(), range.partition());
+            if (!partitionsWithoutMarker.contains(partition)) {
+                return !readRecords(consumer, partition, range.lastOffset(), range.lastOffset() + 1)
+                        .isEmpty();
+            }
+        }
+        return false;
+    }
+
+    private List<StateTopic.StoredState> readHangingEntry(OpenTransaction hanging) throws InterruptedException {
         TopicPartition partition = stateTopic.getPartition();
-        return stateTopic.decodeFirstEntry(readUncommitted(
-                partition, HangingTransactions.getStartOffset(hanging), transactions.fetchHighWatermark(partition)));
+        return stateTopic.decodeFirstEntry(
+                readUncommitted(partition, hanging.getStartOffset(), transactions.fetchHighWatermark(partition)));
     }
 
     /** A repeated copy is harmless, since it replaces the first. */
-    private void copyState(List<StateTopic.StoredState> entry, ProducerState hanging) throws InterruptedException {
-        TransactionWriter writer = copyWriter != null ? copyWriter : openCopyWriter();
-        writer.beginTransaction();
-        writer.sendRecords(stateTopic.encodeEntry(entry));
-        commitCopy(writer, stateTopic.getPartition(), hanging);
+    private void copyState(List<StateTopic.StoredState> entry, OpenTransaction hanging) throws InterruptedException {
+        try (TransactionWriter writer = beginCopy()) {
+            writer.sendRecords(stateTopic.encodeEntry(entry));
+            commitCopy(writer, hanging);
+        }
     }
 
-    private void repairOutput(TopicPartition partition, ProducerState hanging) throws InterruptedException {
+    /** Of two publishers that copy at once, the later in the state topic yields, and loads the state again. */
+    private void repairOutput(OpenTransaction hanging, long stateEndOffset) throws InterruptedException {
+        TopicPartition partition = hanging.partition();
         List<StateTopic.StoredState> entry = stateTopic.getLastEntry();
         List<OffsetRange> allRanges =
-                entry.isEmpty() ? List.of() : requireRanges(entry.getFirst().listAllRanges(), partition, hanging);
+                entry.isEmpty() ? List.of() : requireRanges(entry.getFirst().listAllRanges(), hanging);
+        if (!hanging.startsIn(allRanges)) {
+            abortTransaction(hanging);
+            return;
+        }
         List<OffsetRange> ranges = allRanges.stream()
                 .filter(range -> range.partition() == partition.partition())
                 .toList();
-        long startOffset = HangingTransactions.getStartOffset(hanging);
-        if (ranges.stream().noneMatch(range -> range.containsOffset(startOffset))) {
-            abortTransaction(partition, hanging);
-            return;
-        }
-        TransactionWriter writer = copyWriter;
-        if (writer == null) {
-            // The state is read again, since an earlier publisher can have committed a copy until now.
-            openCopyWriter();
-            return;
-        }
         List<ProducerRecord<byte[], byte[]>> copies =
-                readUncommitted(partition, startOffset, ranges.getLast().lastOffset() + 1).stream()
+                readUncommitted(
+                                partition,
+                                hanging.getStartOffset(),
+                                ranges.getLast().lastOffset() + 1)
+                        .stream()
                         .filter(record -> ranges.stream().anyMatch(range -> range.containsOffset(record.offset())))
                         .map(record -> new ProducerRecord<>(
                                 partition.topic(), partition.partition(), record.key(), record.value()))
                         .toList();
-        writer.beginTransaction();
-        List<OffsetRange> copiedRanges = writer.sendRecords(copies);
-        writer.sendRecords(stateTopic.encodeEntry(entry.stream()
-                .map(part -> part.withRanges(copiedRanges, allRanges))
-                .toList()));
-        commitCopy(writer, partition, hanging);
+        try (TransactionWriter writer = beginCopy()) {
+            List<OffsetRange> copiedRanges = writer.sendRecords(copies);
+            List<OffsetRange> stateRanges = writer.sendRecords(stateTopic.encodeEntry(entry.stream()
+                    .map(part -> part.withRanges(copiedRanges, allRanges))
+                    .toList()));
+            if (!stateRanges.isEmpty()
+                    && hasOwnState(stateEndOffset, stateRanges.getFirst().firstOffset())) {
+                writer.abortTransaction();
+            } else {
+                commitCopy(writer, hanging);
+            }
+        }
     }
 
-    private TransactionWriter openCopyWriter() {
-        copyWriter = new TransactionWriter(output.settings(), output.transactionalId() + ".repair");
-        return copyWriter;
+    /** A new producer aborts a transaction that another publisher has begun meanwhile, and that marker can be lost too. */
+    private TransactionWriter beginCopy() throws InterruptedException {
+        String id = transactions.findFreeRepairId(listPartitions());
+        TransactionWriter writer = new TransactionWriter(output.settings(), id);
+        try {
+            if (transactions.findFreeRepairId(listPartitions()).length() > id.length()) {
+                throw new TimeoutException("transactional id '" + id + "' has an open transaction");
+            }
+            writer.beginTransaction();
+            return writer;
+        } catch (InterruptedException | RuntimeException exception) {
+            writer.close();
+            throw exception;
+        }
     }
 
     /** A publisher that has ended the hanging transaction may have a later state. One that ends it after the check reads the copy first. */
-    private void commitCopy(TransactionWriter writer, TopicPartition partition, ProducerState hanging)
-            throws InterruptedException {
-        if (!transactions.isOpen(partition, hanging)) {
-            throw new KafkaException("another publisher has ended the hanging transaction in " + partition);
+    private void commitCopy(TransactionWriter writer, OpenTransaction hanging) throws InterruptedException {
+        if (!transactions.isOpen(hanging)) {
+            throw new KafkaException("another publisher has ended the hanging transaction in " + hanging.partition());
         }
         writer.commitTransaction();
         transactions.waitForMarkers(writer.getLastRanges());
-        transactions.abortTransaction(partition, hanging);
-        messages.accept(describeTransaction(partition, hanging) + ", which had committed; replaced it with a copy");
+        transactions.abortTransaction(hanging);
+        messages.accept(describeTransaction(hanging) + ", which had committed; replaced it with a copy");
     }
 
-    private void abortTransaction(TopicPartition partition, ProducerState hanging) throws InterruptedException {
-        transactions.abortTransaction(partition, hanging);
-        messages.accept(describeTransaction(partition, hanging) + ", which had not committed; aborted it");
+    private void abortTransaction(OpenTransaction hanging) throws InterruptedException {
+        transactions.abortTransaction(hanging);
+        messages.accept(describeTransaction(hanging) + ", which is not part of the committed output; aborted it");
     }
 
-    private static List<OffsetRange> requireRanges(
-            @Nullable List<OffsetRange> ranges, TopicPartition partition, ProducerState hanging) {
+    private static List<OffsetRange> requireRanges(@Nullable List<OffsetRange> ranges, OpenTransaction hanging) {
         if (ranges == null) {
-            throw new KafkaException(describeTransaction(partition, hanging)
+            throw new KafkaException(describeTransaction(hanging)
                     + ", which an earlier release wrote and which may be partly committed."
                     + " Read it with isolation.level=read_uncommitted, and abort it with kafka-transactions.sh");
         }
         return ranges;
     }
 
-    private static String describeTransaction(TopicPartition partition, ProducerState hanging) {
-        return partition + " has a hanging transaction at offset " + HangingTransactions.getStartOffset(hanging);
+    private static String describeTransaction(OpenTransaction hanging) {
+        return hanging.partition() + " has a hanging transaction at offset " + hanging.getStartOffset();
     }
 
     private List<ConsumerRecord<byte[], byte[]>> readUncommitted(

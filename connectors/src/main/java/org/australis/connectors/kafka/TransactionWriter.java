@@ -58,6 +58,10 @@ final class TransactionWriter implements AutoCloseable {
         producer.commitTransaction();
     }
 
+    void abortTransaction() {
+        producer.abortTransaction();
+    }
+
     Map<TopicPartition, List<OffsetRange>> getLastRanges() {
         return lastRanges;
     }
