@@ -1,6 +1,7 @@
 package org.australis.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.catalog.RingCluster.SECOND;
 
 import java.util.ArrayList;
@@ -29,6 +30,18 @@ class LargeValueTest {
                 submitBlobs(cluster, cluster.listFollowers().getFirst(), 3);
         waitWithoutAnElection(cluster, () -> commit.isDone() && hasBlobsOnAllNodes(cluster, 3));
         assertThat(commit.join()).isTrue();
+    }
+
+    @Test
+    void transactionCommitsBelowItsLimitAndIsRefusedAbove() {
+        CatalogCluster cluster = startCluster(8, 3);
+        cluster.world.getNetwork().setBandwidth(100 * LINK_BYTES_PER_SECOND);
+
+        assertThatThrownBy(submitBlobs(cluster, cluster.getLeader(), 33)::join)
+                .hasMessageContaining("the limit is " + 32 * MEBIBYTE);
+        assertThat(cluster.world.await(submitBlobs(cluster, cluster.getLeader(), 31), 20 * SECOND))
+                .isTrue();
+        cluster.world.runUntil(() -> hasBlobsOnAllNodes(cluster, 31), 20 * SECOND);
     }
 
     @Test
@@ -138,7 +151,7 @@ class LargeValueTest {
     }
 
     private static long countBlobs(Catalog catalog) {
-        return IntStream.range(0, 16)
+        return IntStream.range(0, 32)
                 .filter(index -> catalog.getSnapshot().getEntryVersion(BLOBS, "b" + index) > 0)
                 .count();
     }

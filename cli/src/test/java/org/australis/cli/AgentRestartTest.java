@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An agent continues after rotations, backfills, other agents and changes of a stream's state. */
 @Timeout(60)
@@ -61,14 +62,23 @@ class AgentRestartTest extends SingleNodeFixture {
 
     @Test
     void aFileThatOverlapsItsPredecessorCanBeRepeated() throws Exception {
-        createTable("rotated", 1);
-        startFollowing("rotated", writeFile("1,1,10", "3,1,30")).close();
-        try (CommandProcess _ = startFollowing("rotated", writeFile("2.5,1,25", "6,1,60"), "--from=boundary")) {
-            readRecordUntil("rotated", 5);
-        }
-        runWithInput(formatRows("2.5,1,25", "6,1,60"), "ingest", "rotated", "--resume", "--close")
-                .assertFailure("all other input is sent, but the record may lack skipped rows");
+        repeatOverlappingFile("rotated");
         assertThat(readRecord("rotated")).isEqualTo("1,11,10 1,11,25 1,11,30 1,11,60");
+    }
+
+    @Test
+    @ExpectedToFail(value = "N861", withExceptions = AssertionError.class)
+    void aRepetitionOfAPartOfACommittedSpanSucceeds() throws Exception {
+        repeatOverlappingFile("partly_repeated").assertSuccess();
+    }
+
+    private static CommandResult repeatOverlappingFile(String table) throws Exception {
+        createTable(table, 1);
+        startFollowing(table, writeFile("1,1,10", "3,1,30")).close();
+        try (CommandProcess _ = startFollowing(table, writeFile("2.5,1,25", "6,1,60"), "--from=boundary")) {
+            readRecordUntil(table, 5);
+        }
+        return runWithInput(formatRows("2.5,1,25", "6,1,60"), "ingest", table, "--resume", "--close");
     }
 
     @Test

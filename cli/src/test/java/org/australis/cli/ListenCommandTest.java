@@ -249,6 +249,17 @@ class ListenCommandTest extends SingleNodeFixture {
     }
 
     @Test
+    void theNumberOfSendersIsAtMost1024() throws Exception {
+        createTable("senders", 1);
+        runCommand("ingest", "senders", "--listen=0", "--allow-unauthenticated", "--senders=1025")
+                .assertFailure("--senders must be from 1 to 1024");
+        try (CommandProcess agent =
+                startCommand("ingest", "senders", "--listen=0", "--allow-unauthenticated", "--senders=1024")) {
+            assertThat(agent.waitForOutput("error|listening").group()).isEqualTo("listening");
+        }
+    }
+
+    @Test
     void tcpAndUdpNeedAnExplicitOption() {
         for (String address : List.of("0", "tcp://0", "udp://0")) {
             runCommand("ingest", "anonymous", "--listen", address)

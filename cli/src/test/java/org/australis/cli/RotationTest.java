@@ -189,6 +189,19 @@ class RotationTest extends SingleNodeFixture {
     }
 
     @Test
+    void aFileThatIsRewrittenWhileItsAgentWaitsFailsTheCommand() throws Exception {
+        createTable("rewritten", 1);
+        Path file = writeFile("4,1,40");
+        try (CommandProcess owner = startFollowing("rewritten", writeFile("1,1,10", "3,1,30"));
+                CommandProcess agent = startCommand("ingest", "rewritten", file, "--follow")) {
+            agent.waitForOutput("waiting until it ends");
+            Files.writeString(file, formatRows("5,1,50"));
+            owner.sendSignal("KILL");
+            assertThat(agent.waitForOutput("truncated|rows read 1").group()).isEqualTo("truncated");
+        }
+    }
+
+    @Test
     void aBadRowThatIsCorrectedInPlaceIsReadAgain() throws Exception {
         createTable("edited", 1);
         Path file = writeFile("1,1,10", "3,1,30");

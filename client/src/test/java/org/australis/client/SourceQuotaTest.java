@@ -13,6 +13,8 @@ import org.australis.runtime.ProcessEnvironment;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class SourceQuotaTest {
@@ -68,5 +70,26 @@ class SourceQuotaTest {
         acknowledgement.complete(null);
 
         assertThat(flusher.join(Duration.ofSeconds(30))).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"250000, 0", "16, 1073741824"})
+    void sendingBlocksAtTheSegmentAndByteLimitsOfASpool(int segmentCount, long segmentBytes)
+            throws InterruptedException {
+        SourceQuota spoolQuota =
+                new SourceQuota(new ClientLoop(process), "readings", SourceOptions.DEFAULT_MAX_SPOOL_BYTES);
+        CompletableFuture<Void> firstAcknowledgement = new CompletableFuture<>();
+        spoolQuota.addSegment(segmentBytes, firstAcknowledgement);
+        for (int index = 1; index < segmentCount; index++) {
+            spoolQuota.addSegment(spoolQuota.runBelowLimits(() -> segmentBytes), new CompletableFuture<>());
+        }
+
+        Thread sender = Thread.ofPlatform().daemon().start(() -> spoolQuota.runBelowLimits(() -> true));
+        while (sender.getState() != Thread.State.WAITING) {
+            assertThat(sender.join(Duration.ofMillis(1))).isFalse();
+        }
+        firstAcknowledgement.complete(null);
+
+        assertThat(sender.join(Duration.ofSeconds(30))).isTrue();
     }
 }

@@ -37,6 +37,25 @@ class MixedLineageTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"FRAME_CHAIN", "LONG_FRAME_CHAIN", "CUMULATE_CHAIN"})
+    void rowsOfAChainAcrossRegionsAreTrueThroughMovingSplits(QueryTemplate template) {
+        Simulation simulation =
+                new Simulation(1, new Topology(4, 2, 1), List.of(QuerySpec.of(template, "placement = 'scattered'")));
+        for (String partner : List.of("r2", "r4", "r3")) {
+            simulation.getNetwork().heal();
+            simulation
+                    .getNetwork()
+                    .split(
+                            List.of("r1", partner),
+                            Stream.of("r2", "r3", "r4")
+                                    .filter(region -> !region.equals(partner))
+                                    .toList());
+            simulation.runFor(8 * SECOND);
+        }
+        simulation.verify();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void longFrameContinuesAfterItsProducerIsKilledInAnOutage(int replicaIndex) {
         QuerySpec query = QuerySpec.of(QueryTemplate.LONG_FRAME_CHAIN, "placement = 'scattered'");

@@ -33,4 +33,20 @@ class OneWaySplitTest {
 
         simulation.verify();
     }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void chainAcrossRegionsKeepsEveryInvariantWhileOneSideFallsSilent(long seed) {
+        Simulation simulation = new Simulation(
+                seed,
+                new Topology(4, 2, 1),
+                List.of(
+                        QuerySpec.of(QueryTemplate.SESSION, "placement = 'scattered'"),
+                        QuerySpec.of(QueryTemplate.LONG_FRAME_CHAIN, "placement = 'scattered'")));
+        simulation.runFor(2 * SECOND + seed * 37 * MILLISECOND);
+        simulation.getNetwork().splitOneWay(List.of("r3", "r4"), List.of("r1", "r2"));
+        simulation.runFor(9 * SECOND);
+
+        simulation.verify();
+    }
 }

@@ -1,6 +1,7 @@
 package org.australis.lab.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,5 +43,11 @@ class LocalClusterOptionsTest {
                 .toList();
         assertThat(ports).hasSizeGreaterThanOrEqualTo(8 * 700).allMatch(port -> port < 32_768);
         assertThat(new HashSet<>(ports)).hasSameSizeAs(ports);
+    }
+
+    @Test
+    void allowsAtMostAThousandNodes() {
+        assertThat(listVoters(10, 100)).hasSize(5);
+        assertThatThrownBy(() -> listVoters(7, 143)).hasMessageContaining("1 to 1000 nodes");
     }
 }

@@ -82,6 +82,24 @@ class HttpServerTest {
     }
 
     @Test
+    void refusesTheConnectionAfterTheThousandth() throws IOException {
+        String request = "GET /conflict HTTP/1.1\r\n" + AUTHORIZATION + "\r\n";
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int index = 0; index <= 1000; index++) {
+                sockets.add(send(request));
+                assertThat(sockets.getLast().getInputStream().readNBytes(12))
+                        .asString(StandardCharsets.UTF_8)
+                        .isEqualTo(index < 1000 ? "HTTP/1.1 409" : "HTTP/1.1 503");
+            }
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
     void answersPipelinedRequestsInOrder() throws IOException {
         String responses = exchange("POST /echo HTTP/1.1\r\nContent-Length: 3\r\n" + AUTHORIZATION + "\r\none"
                 + "GET /conflict HTTP/1.1\r\n" + AUTHORIZATION + "\r\n"

@@ -1,13 +1,19 @@
 package org.australis.transport.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.transport.session.RecordingHandler.sendBytes;
 
 import java.util.Arrays;
+import java.util.List;
 import org.australis.core.io.Capacities;
+import org.australis.protocol.security.BearerToken;
 import org.australis.transport.Endpoint;
+import org.australis.transport.Endpoints;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LargeMessageTest {
     private final TestNetwork network = new TestNetwork();
@@ -43,6 +49,43 @@ class LargeMessageTest {
 
         assertThat(network.world.getNetwork().getByteCount()).isLessThan(2L * Capacities.DEFAULT.creditBytes());
         assertThat(clientEvents.messages).isEmpty();
+    }
+
+    @Test
+    void requestOfANodeArrivesAtItsLimitAndIsRefusedAbove() {
+        Session session = openSession();
+
+        assertThatThrownBy(() -> sendBytes(session, largeMessage)).hasMessageContaining("exceeds the limit");
+        sendBytes(session, new byte[Session.MAX_MESSAGE_BYTES]);
+        network.world.runUntil(() -> !serverEvents.messages.isEmpty(), 10 * SECOND);
+
+        assertThat(serverEvents.messages.getFirst().length).isEqualTo(64 << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void messageOfAClientArrivesOnlyUpToItsLimit(int excessByteCount) {
+        Endpoint node = Endpoints.createNode(
+                "d",
+                client.config(),
+                network.world.addProcess("d", "region-d").start(),
+                "node token",
+                BearerToken.hashSecret(TestNetwork.TOKEN));
+        node.authenticator().setTokens(0, List.of(node.authenticator().getInitialAdmin()));
+        RecordingHandler nodeEvents = RecordingHandler.listen(node);
+        Endpoint program = Endpoints.createClient(
+                "program",
+                "region-a",
+                client.config(),
+                network.world.addProcess("program", "region-a").start(),
+                TestNetwork.TOKEN);
+        Session session = program.messenger().connect("d", Service.FEED, TrafficClass.LIVE, clientEvents);
+        network.world.runFor(SECOND);
+
+        sendBytes(session, new byte[(25 << 20) + excessByteCount]);
+        network.world.runUntil(() -> !nodeEvents.messages.isEmpty() || clientEvents.closeCount > 0, 10 * SECOND);
+
+        assertThat(nodeEvents.messages.size()).isEqualTo(1 - excessByteCount);
     }
 
     private Session openSession() {
