@@ -51,14 +51,16 @@ These were matched by their names and assertions on messages, and not all were r
 | Frame, handshake, connections, sessions | `TcpTransportTest`, `MalformedFrameTest`, `ConnectionLimitsTest`, `SessionAuthenticationTest` |
 | HTTP request line, bodies in progress, 64 event streams | `HttpServerTest`, `HttpApiTest` |
 | Tentative rows of alerts; rows held for sorting; free disk | `AlertStoreTest`; `RowSorterTest`; `SegmentAdmissionTest` |
+| 24 MiB of the compressed catalog; 32 MiB of a transaction | `CatalogLimitsTest`; `LargeValueTest` |
+| 64 MiB and 25 MiB of a message | `LargeMessageTest` |
+| 1,000 HTTP connections | `HttpServerTest` |
+| 250,000 unacknowledged segments, 16 GiB of a spool; 1,024 senders; 1,000 nodes of a local cluster | `SourceQuotaTest`; `ListenCommandTest`; `LocalClusterOptionsTest`. They check only the count or option. |
+| 1,000,000 remembered alert ids | `AlertStoreTest` |
 
 ## No test found
 
 - 1,000 levels of a plan's JSON, 32 MiB of a `LATERAL` sort key.
-- 24 MiB of the compressed catalog, 32 MiB of a transaction.
-- Both sides of 64 MiB and 25 MiB of a message, partly received messages, the snapshots' share of the heap.
-- 1,000 HTTP connections, the HTTP timeouts.
-- 250,000 unacknowledged segments, 16 GiB of a spool, 1,024 senders, 1,000,000 remembered alert ids, 1,000 nodes of a local cluster.
+- The HTTP timeouts.
 
 ## Slow near the limits
 

@@ -344,7 +344,7 @@ It ran the tests that it changed and eight planted bugs, but no overload seed an
 | Id | Check | State |
 |---|---|---|
 | W1 | Eleven overload checks could fail by any amount | Restored. |
-| W2 | Six expected failures were inverted or deleted | K29 is fixed, and N37 has U2's expected failure. **Open** for K18, N121, N224 and N247, which are documented limits. |
+| W2 | Six expected failures were inverted or deleted | K29 is fixed, and N37 has U2's expected failure. K18, N121, N224 and N247 are conditions: each waits or refuses where continuing needs a guess, follows an operator's explicit order, or lies outside the fault model. Each file has the counterexample, and the manual states it once. |
 | W3 | The soak's figure was that of the former runtime | Replaced. |
 | W4 | `AgentFaultTest` avoided or accepted failures | Restored, **except** that a required row may be in a gap file. |
 | W5 | Bugs without a test; no test of a real heap | Replaced by directed tests and `HeapAccountingTest`. **Open** for N880. |
@@ -352,7 +352,7 @@ It ran the tests that it changed and eight planted bugs, but no overload seed an
 | W7 | N504 had no test, and two planted bugs might escape | Replaced. Both planted bugs are caught. |
 | W8 | Only random seeds checked that the replica with more input is used | Replaced by a case of `IncomparableVersionsTest`. |
 | W9 | A continued scan step was not recorded | Restored for its time. The head's step counts its rows and its span. |
-| W10 | `QueryDriver` accepted U9's gap; `AgentRestartTest` requires exit code 1 | The first is restored. The second is **open**. |
-| W11 | Four gaps | The spill and the expected alerts are replaced. **Open:** the rewrite during a wait, and the regions of `staged` tests. |
+| W10 | `QueryDriver` accepted U9's gap; `AgentRestartTest` requires exit code 1 | The first is restored. The second is an expected failure of N861, and no test requires that exit code for a complete record. |
+| W11 | Four gaps | The spill and the expected alerts are replaced, and the rewrite during a wait is restored. `MixedLineageTest` and `OneWaySplitTest` have cases whose chains cross regions. |
 | W12 | The independent checks omitted faults and clients | **Open** as a check of the repository: the testers' scripts are not in it, and `backup` is not simulated. |
-| W13 | Budgets from 71 to 90%, `transient_alert`, `Freshness`, untested limits | The pinned runs at 90% require every budget, and the tentative values are checked. **Open:** the 5 s after a restart, and the limits. |
+| W13 | Budgets from 71 to 90%, `transient_alert`, `Freshness`, untested limits | The pinned runs at 90% require every budget, and the tentative values are checked. [Most limits](limits-tested.md) have a test. **Open:** the 5 s after a restart, and the limits that it lists as untested. |

@@ -27,7 +27,7 @@ Since Kafka 4.0 each commit raises the epoch, and the id changes after 32,767 of
 - A transaction hangs if it is open before and after its coordinator has no active one. That test holds for any id.
 - A copy uses the first of `ID.repair`, `ID.repair.repair` and so on that has no open transaction. The coordinator therefore still knows the outcome of a copy that hangs.
 - A producer id that no coordinator knows is the publisher's if it wrote its state, or the offsets that the state names.
-- The single id of the copies had also kept two publishers from copying at once. Now the later of two copies in the state topic aborts.
+- The single id of the copies had also kept two publishers from copying at once. Now the later of two copies in the state topic aborts; no test reaches that race.
 
 **Not covered.** A transaction that an earlier release left hanging fails with its offset. A transaction that had not committed, of a replaced producer id and without a hanging state, cannot be told from another program's.
 It waits for an operator, whose abort is its right outcome. See also N2364.

@@ -1,6 +1,6 @@
 # N861: `--resume` skipped the rows that only the second of two overlapping files had
 
-Status: fixed
+Status: fixed, at the cost of a false error
 
 - **Found by** a model that reviewed the changed tests.
 - **Symptom.** Two files without markers overlap in time, and each is sent by its own `ingest --resume`. Both exit with 0. The second one's rows of the overlap are in no record and no file.
@@ -10,4 +10,4 @@ Status: fixed
 - **Other input.** A refused segment in a spool would count as a proof of continuity after a rotation. So a followed file or a socket stores its skipped rows without a comparison. A topic keeps them itself.
 - **Cost.** The cluster compares digests, so input that has only a part of a committed span fails too, although the record has its rows.
 - **Rejected.** Writing every skipped row to a file: a repeated night would be stored again as JSON, and the few lost rows could not be told from the others.
-- **Test.** `LiveInputTest.resumeFailsAndStoresSkippedRowsThatTheRecordLacks`.
+- **Test.** `LiveInputTest.resumeFailsAndStoresSkippedRowsThatTheRecordLacks`. `AgentRestartTest.aRepetitionOfAPartOfACommittedSpanSucceeds` is expected to fail.
