@@ -27,7 +27,6 @@ import org.australis.client.Source;
 import org.australis.client.StreamWriter;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
-import org.australis.runtime.ClusterDirectory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,43 +45,21 @@ class RequestMemoryTest {
     @TempDir
     Path path;
 
-    private ClusterDirectory directory;
-    private Process node;
+    private NodeProcess node;
     private AustralisClient client;
 
     @BeforeEach
     void startNode() throws IOException {
-        directory = TestCluster.createDirectory(path, 1);
-        node = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx256m",
-                        "-XX:+UseSerialGC",
-                        "-XX:+UseCompactObjectHeaders",
-                        "-XX:+ExitOnOutOfMemoryError",
-                        "--enable-native-access=ALL-UNNAMED",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        NodeMain.class.getName(),
-                        "--cluster",
-                        path.toString(),
-                        "--name",
-                        "n0")
-                .redirectErrorStream(true)
-                .redirectOutput(path.resolve("node.log").toFile())
-                .start();
-        client = AustralisClient.connect(directory, "r01");
-        TestCluster.waitUntil(() -> client.getStatus().ready());
+        node = new NodeProcess(path);
+        node.waitUntilReady();
+        client = node.client;
         client.executeSql(
                 "CREATE TABLE beams (ts TIMESTAMP(6), beam INT NOT NULL, snr DOUBLE) WITH (stream_column = 'beam')");
     }
 
     @AfterEach
     void stopNode() throws IOException {
-        boolean wasAlive = node.isAlive();
-        client.close();
-        node.destroyForcibly().onExit().join();
-        assertThat(Files.readString(path.resolve("node.log"))).doesNotContain("OutOfMemoryError");
-        assertThat(wasAlive).isTrue();
+        node.close();
     }
 
     @Test
@@ -367,8 +344,8 @@ class RequestMemoryTest {
 
     private HttpRequest.Builder createRequest(String target) {
         return HttpRequest.newBuilder(
-                        URI.create(directory.readConfig().getNode("n0").url() + target))
-                .header("Authorization", "Bearer " + directory.readToken());
+                        URI.create(node.directory.readConfig().getNode("n0").url() + target))
+                .header("Authorization", "Bearer " + node.directory.readToken());
     }
 
     private static CompletableFuture<HttpResponse<String>> send(HttpRequest.Builder request) {
