@@ -165,7 +165,7 @@ class PostgresFuzzTest {
         return String.join(" ", tokens);
     }
 
-    private static byte[] encodeMessage(String type, Object... fields) {
+    static byte[] encodeMessage(String type, Object... fields) {
         ByteBuf bytes = Unpooled.buffer()
                 .writeBytes(type.getBytes(StandardCharsets.UTF_8))
                 .writeInt(0);

@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -106,6 +108,36 @@ class SelectProcessTest {
     }
 
     @Test
+    void longStepWithoutStoredInputDelaysNoOtherStatement() throws SQLException {
+        // The one step of the join would take hours.
+        String select = """
+                WITH digits AS (SELECT * FROM (VALUES (0), (1), (2), (3), (4), (5), (6), (7), (8), (9)) t (n)),
+                thousand AS (SELECT 100 * a.n + 10 * b.n + c.n AS n FROM digits a, digits b, digits c)
+                SELECT a.n FROM thousand a JOIN thousand b ON REPLACE(REPEAT('x', 900000 + a.n + b.n), 'x', 'y') = ''""";
+        try (Connection connection = connectJdbc();
+                Statement statement = connection.createStatement()) {
+            CompletableFuture<String> outcome = CompletableFuture.supplyAsync(
+                    () -> {
+                        try {
+                            return String.valueOf(statement.execute(select));
+                        } catch (SQLException error) {
+                            return error.getMessage();
+                        }
+                    },
+                    Thread::startVirtualThread);
+            try {
+                for (int round = 0; round < 20; round++) {
+                    assertThat(selectRows("SELECT 1")).containsExactly("1");
+                    LockSupport.parkNanos(100 * Timestamps.MILLISECOND);
+                }
+            } finally {
+                statement.cancel();
+            }
+            assertThat(outcome.join()).contains("cancel");
+        }
+    }
+
+    @Test
     void rowWhoseTextExceedsTheHeapIsStreamed() throws Exception {
         String select = "SELECT " + "x, ".repeat(23) + "x FROM (SELECT REPEAT('\u0001', 1000000) AS x LIMIT 1)";
         HttpRequest request = HttpRequest.newBuilder(URI.create(getUrl() + "/v1/sql"))
@@ -179,6 +211,41 @@ class SelectProcessTest {
                 assertThat(failedResult.next()).isTrue();
             }
             assertThatThrownBy(failedResult::next).hasMessageContaining("whose clients do not read");
+        }
+    }
+
+    @Test
+    void manyReferenceTablesFailTheSelectInsteadOfTheNode() {
+        int tableCount = 24;
+        int rowCount = 400_000;
+        Column[] columns = {new Column.Longs(new long[rowCount], null)};
+        for (int index = 0; index < tableCount; index++) {
+            node.client.executeSql("CREATE REFERENCE TABLE zeros" + index + " (id BIGINT NOT NULL)");
+            node.client.loadReferenceTable("zeros" + index, new Batch(rowCount, new long[rowCount], columns));
+        }
+        IntFunction<String> formatSelect = count -> IntStream.range(0, count)
+                .mapToObj(index -> " LEFT JOIN zeros" + index + " z" + index + " ON z" + index + ".id = n.id + 1")
+                .collect(Collectors.joining("", "SELECT COUNT(*) FROM numbers n", ""));
+
+        assertThatThrownBy(() -> selectRows(formatSelect.apply(tableCount)))
+                .hasMessageContaining("the reference tables of the SELECT and their indexes");
+        assertThat(selectRows(formatSelect.apply(2))).containsExactly(String.valueOf(NUMBER_COUNT));
+        IntStream.range(0, tableCount).forEach(index -> node.client.executeSql("DROP TABLE zeros" + index));
+    }
+
+    @Test
+    void finishedPortalsKeepNoReferenceTable() throws SQLException {
+        List<Connection> connections = new ArrayList<>();
+        try {
+            for (int id = 0; id < 60; id++) {
+                connections.add(connectJdbc());
+                assertThat(readIds(openCursor(connections.getLast(), "SELECT id FROM weights WHERE id = " + id)))
+                        .containsExactly(id);
+            }
+        } finally {
+            for (Connection connection : connections) {
+                connection.close();
+            }
         }
     }
 

@@ -35,8 +35,10 @@ final class SqlHandler {
     private final HttpExchange exchange;
     private final SelectService selects;
     private final Function<String, AdminMethods.SqlResponse> scriptRunner;
-    private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-    private @Nullable OutputStream body;
+    private ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    private HttpExchange.@Nullable ChunkStream body;
+    /** The SELECT whose rows are being written. */
+    private @Nullable SelectCursor writtenCursor;
 
     SqlHandler(HttpExchange exchange, SelectService selects, Function<String, AdminMethods.SqlResponse> scriptRunner) {
         this.exchange = exchange;
@@ -55,7 +57,7 @@ final class SqlHandler {
             if (body == null) {
                 exchange.respond(HttpResponses.JSON_TYPE, buffer.toByteArray());
             } else {
-                buffer.writeTo(body);
+                sendBuffer();
                 body.close();
             }
         } catch (IOException exception) {
@@ -97,12 +99,15 @@ final class SqlHandler {
 
     private void writeSelect(SelectService.PreparedSelect select, JsonGenerator generator) throws IOException {
         try (SelectCursor cursor = select.openCursor()) {
+            writtenCursor = cursor;
             SelectJsonWriter writer = new SelectJsonWriter(generator, select.schema());
             for (Batch rows = readBatch(cursor); !rows.isEmpty(); rows = readBatch(cursor)) {
                 writer.writeRows(rows);
                 flushTokens(generator);
             }
             writer.writeEnd(cursor.getMessage());
+        } finally {
+            writtenCursor = null;
         }
     }
 
@@ -132,11 +137,17 @@ final class SqlHandler {
         }
     }
 
+    /** A failed SELECT is in no budget, so its rows must not wait for the client. */
     private void sendBuffer() throws IOException {
         body = body != null ? body : exchange.openResponseStream(HttpResponses.JSON_TYPE);
         if (buffer.size() > 0) {
-            buffer.writeTo(body);
-            buffer.reset();
+            body.startChunk(buffer.toByteArray());
+            buffer = new ByteArrayOutputStream();
+            while (!body.awaitChunk(TimeUnit.MILLISECONDS.toNanos(CLIENT_CHECK_PERIOD_MILLIS))) {
+                if (writtenCursor != null) {
+                    writtenCursor.throwIfFailed();
+                }
+            }
         }
     }
 

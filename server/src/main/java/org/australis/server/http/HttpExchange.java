@@ -228,12 +228,12 @@ public final class HttpExchange {
     /** The body of a response of unknown length. */
     public final class ChunkStream extends OutputStream {
         /** Does not wait for the client. The caller must not modify {@code bytes} afterwards. */
-        void startChunk(byte[] bytes) throws IOException {
+        public void startChunk(byte[] bytes) throws IOException {
             startWrite(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes)));
         }
 
         /** Returns whether the last chunk was written within {@code timeoutNanos}. */
-        boolean awaitChunk(long timeoutNanos) throws IOException {
+        public boolean awaitChunk(long timeoutNanos) throws IOException {
             return awaitWrite(timeoutNanos);
         }
 

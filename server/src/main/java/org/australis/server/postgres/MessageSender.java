@@ -110,10 +110,14 @@ final class MessageSender {
         });
     }
 
-    void sendRow(Schema schema, Batch rows, int row, IntPredicate isBinary) {
+    /**
+     * Returns false if it has stopped waiting for the client after the row, because {@code mayWait} no longer holds. Within a row, that ends
+     * the connection.
+     */
+    boolean trySendRow(Schema schema, Batch rows, int row, IntPredicate isBinary, BooleanSupplier mayWait) {
         if (countVariableBytes(rows, row) > BUFFER_BYTES) {
-            streamRow(schema, rows, row, isBinary);
-            return;
+            streamRow(schema, rows, row, isBinary, mayWait);
+            return true;
         }
         sendMessage('D', body -> {
             body.writeShort(schema.size());
@@ -126,7 +130,7 @@ final class MessageSender {
                 }
             }
         });
-        flushIfFull();
+        return buffer.readableBytes() < BUFFER_BYTES || tryFlush(mayWait);
     }
 
     void flushIfFull() {
@@ -141,16 +145,31 @@ final class MessageSender {
 
     /** Waits for the client only while {@code mayWait} holds. */
     void flush(BooleanSupplier mayWait) {
+        if (!tryFlush(mayWait)) {
+            throw createIdleClientError();
+        }
+    }
+
+    private static UncheckedIOException createIdleClientError() {
+        return new UncheckedIOException(new IOException("the client does not read"));
+    }
+
+    /** Returns false, and leaves the write queued, if the client has not read it while {@code mayWait} held. */
+    private boolean tryFlush(BooleanSupplier mayWait) {
         ChannelFuture write = channel.writeAndFlush(buffer);
         buffer = createBuffer();
         for (int second = 0; !write.awaitUninterruptibly(1, TimeUnit.SECONDS); second++) {
-            if (second >= WRITE_TIMEOUT_SECONDS || !mayWait.getAsBoolean()) {
-                throw new UncheckedIOException(new IOException("the client does not read"));
+            if (second >= WRITE_TIMEOUT_SECONDS) {
+                throw createIdleClientError();
+            }
+            if (!mayWait.getAsBoolean()) {
+                return false;
             }
         }
         if (!write.isSuccess()) {
             throw new UncheckedIOException(new IOException("cannot write to the client", write.cause()));
         }
+        return true;
     }
 
     static void writeString(ByteBuf body, String value) {
@@ -166,7 +185,7 @@ final class MessageSender {
         return byteCount;
     }
 
-    private void streamRow(Schema schema, Batch rows, int row, IntPredicate isBinary) {
+    private void streamRow(Schema schema, Batch rows, int row, IntPredicate isBinary, BooleanSupplier mayWait) {
         List<BodyWriter> values = IntStream.range(0, schema.size())
                 .<BodyWriter>mapToObj(column -> output -> ValueCodec.streamValue(
                         output, rows.getColumn(column), row, schema.getType(column), isBinary.test(column)))
@@ -187,7 +206,7 @@ final class MessageSender {
                         + (long) Integer.BYTES * lengths.length
                         + LongStream.of(lengths).sum(),
                 rowWriter,
-                () -> true);
+                mayWait);
     }
 
     private void streamBody(char type, long byteCount, BodyWriter writer, BooleanSupplier mayWait) {

@@ -92,7 +92,10 @@ final class Portal implements AutoCloseable {
             if (isFinished) {
                 break;
             }
-            sender.sendRow(Objects.requireNonNull(schema), rows, rowIndex++, isBinary);
+            if (!sender.trySendRow(
+                    Objects.requireNonNull(schema), rows, rowIndex++, isBinary, () -> heldRows.get() != null)) {
+                rows = null;
+            }
         }
         if (isFinished) {
             sender.sendStrings('C', "SELECT " + rowCount);

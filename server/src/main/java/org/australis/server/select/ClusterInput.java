@@ -58,7 +58,7 @@ final class ClusterInput implements SelectInput, AutoCloseable {
     private final CatalogSnapshot snapshot;
     private final SelectCatalog catalog;
     private final SelectCursor cursor;
-    private final Runnable admission;
+    private final SelectResources.Grant grant;
     private final Map<PartitionId, CompletableFuture<StreamMethods.Progress>> partitionStatuses = new HashMap<>();
     private final Map<String, CompletableFuture<Boolean>> regionProbes = new HashMap<>();
     private final Map<Long, CompletableFuture<List<FragmentStatus>>> versionStatuses = new HashMap<>();
@@ -78,21 +78,20 @@ final class ClusterInput implements SelectInput, AutoCloseable {
         }
     }
 
-    /** {@code admission} blocks until the SELECT may read. */
     ClusterInput(
             ProcessEnvironment process,
             StoredData storedData,
             StoredData.CatalogRead catalogRead,
             SelectCatalog catalog,
             SelectCursor cursor,
-            Runnable admission) {
+            SelectResources.Grant grant) {
         this.process = process;
         this.storedData = storedData;
         this.catalogRead = catalogRead;
         snapshot = catalogRead.snapshot();
         this.catalog = catalog;
         this.cursor = cursor;
-        this.admission = admission;
+        this.grant = grant;
     }
 
     /**
@@ -129,12 +128,12 @@ final class ClusterInput implements SelectInput, AutoCloseable {
             QueryEntry query = findQuery(name);
             TableEntry table = snapshot.find(TableEntry.KIND, name);
             if (query != null) {
-                admission.run();
+                grant.acquireReadSlot();
                 query.listVersions(snapshot).forEach(version -> {
                     var _ = fetchRecordStatuses(version, versionStatuses);
                 });
             } else if (table != null && !table.definition().reference()) {
-                admission.run();
+                grant.acquireReadSlot();
                 table.streams().stream()
                         .map(TableEntry.Stream::region)
                         .distinct()
@@ -161,9 +160,16 @@ final class ClusterInput implements SelectInput, AutoCloseable {
                 throw new AustralisException(
                         AustralisException.Code.NOT_FOUND, "reference table " + name + " is not loaded");
             }
-            admission.run();
-            return BatchCodec.decode(entry.batch());
+            grant.acquireReadSlot();
+            Batch rows = BatchCodec.decode(entry.batch());
+            grant.addReferenceBytes(rows.estimateBytes());
+            return rows;
         });
+    }
+
+    @Override
+    public void addIndexBytes(long byteCount) {
+        grant.addReferenceBytes(byteCount);
     }
 
     @Override

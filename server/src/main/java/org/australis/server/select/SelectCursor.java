@@ -49,6 +49,13 @@ public final class SelectCursor implements AutoCloseable {
         return rowCount + (rowCount == 1 ? " row" : " rows") + (completeness.isEmpty() ? "" : "; " + completeness);
     }
 
+    /** Throws the cause if the cursor has failed or is closed. */
+    public void throwIfFailed() {
+        if (cancellation.isDone()) {
+            throw cancellation.join();
+        }
+    }
+
     /** Fails the reads with {@code cause}, and stops the computation. */
     public void cancel(AustralisException cause) {
         CompletableFuture<Batch> read;
@@ -79,9 +86,7 @@ public final class SelectCursor implements AutoCloseable {
     <T> T await(CompletableFuture<T> future) {
         try {
             CompletableFuture.anyOf(cancellation, future).join();
-            if (cancellation.isDone()) {
-                throw cancellation.join();
-            }
+            throwIfFailed();
             return future.join();
         } catch (CompletionException exception) {
             throw Futures.unwrapError(exception);

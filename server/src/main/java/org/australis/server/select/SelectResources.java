@@ -1,5 +1,7 @@
 package org.australis.server.select;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -14,22 +16,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class SelectResources {
     private static final long SLOT_TIMEOUT_SECONDS = 300;
+    private static final long CONSTANT_SLICE_MILLIS = 200;
     /** What one reading SELECT may count on, for its buffered input and the steps of its operators. */
     private static final long HEAP_BYTES_PER_SLOT = 128 << 20;
 
     private final long quotaBytes;
     private final long constantQuotaBytes;
+    private final long referenceQuotaBytes;
+    private final MemoryBudget referenceBudget;
     private final MemoryBudget budget;
     private final MemoryBudget stepBudget;
     private final MemoryBudget suspendedBudget;
     private final SlotQueue readSlots;
-    /** Small statements that read no stored rows take turns at each step, and so never wait for a long one. */
+    /** Small statements that read no stored rows take turns at each step, and so never wait for a long one. A long step moves to a free read slot. */
     private final SlotQueue constantSlots = new SlotQueue(1);
 
     SelectResources(HeapBudget heap, int maxStatementCount) {
         long heapBytes = heap.getHeapBytes();
         quotaBytes = Math.min(heapBytes / 8, 1L << 30);
         constantQuotaBytes = quotaBytes / maxStatementCount;
+        referenceQuotaBytes = heapBytes / 4;
+        referenceBudget = new MemoryBudget(
+                "the reference tables of the SELECTs", referenceQuotaBytes, heap, HeapBudget.Holder.SELECTS);
         budget = new MemoryBudget("the SELECTs", heapBytes / 6, heap, HeapBudget.Holder.SELECTS);
         stepBudget = new MemoryBudget("the plans and steps of the SELECTs", heapBytes, heap, HeapBudget.Holder.SELECTS);
         suspendedBudget = new MemoryBudget(
@@ -53,9 +61,11 @@ final class SelectResources {
         private final MemoryBudget.Reservation reservation = budget.reserveBytes(0);
         private final MemoryBudget.Reservation stepReservation = stepBudget.reserveBytes(0);
         private final MemoryBudget.Reservation suspendedReservation = suspendedBudget.reserveBytes(0);
+        private final MemoryBudget.Reservation referenceReservation = referenceBudget.reserveBytes(0);
         private SlotQueue.@Nullable Ticket ticket;
         private boolean needsReadSlot;
         private long operatorBytes;
+        private long referenceBytes;
         /** The size of the batch that the client is receiving, if it is one large row. */
         private long sentRowBytes;
 
@@ -70,7 +80,14 @@ final class SelectResources {
                 return;
             }
             ticket = (needsReadSlot ? readSlots : constantSlots).createTicket();
-            if (!cursor.await(ticket.requestSlot(SLOT_TIMEOUT_SECONDS))) {
+            CompletableFuture<Boolean> grant = ticket.requestSlot(SLOT_TIMEOUT_SECONDS);
+            while (!needsReadSlot
+                    && !grant.isDone()
+                    && !cursor.await(
+                            grant.copy().completeOnTimeout(false, CONSTANT_SLICE_MILLIS, TimeUnit.MILLISECONDS))) {
+                constantSlots.tryMoveSlowHolder(readSlots, TimeUnit.MILLISECONDS.toNanos(CONSTANT_SLICE_MILLIS));
+            }
+            if (!cursor.await(grant)) {
                 throw new AustralisException(
                         AustralisException.Code.UNAVAILABLE,
                         "the SELECT has waited " + SLOT_TIMEOUT_SECONDS
@@ -85,6 +102,20 @@ final class SelectResources {
                 needsReadSlot = true;
             }
             acquireSlot();
+        }
+
+        /** Counts a decoded reference table or an index, or releases it if {@code byteCount} is negative. */
+        void addReferenceBytes(long byteCount) {
+            long totalBytes = referenceBytes + byteCount;
+            if (totalBytes > referenceQuotaBytes) {
+                throw new AustralisException(
+                        AustralisException.Code.LIMIT_EXCEEDED,
+                        "the reference tables of the SELECT and their indexes take at least " + totalBytes
+                                + " bytes of memory; the limit is " + referenceQuotaBytes
+                                + ", a quarter of the node's heap");
+            }
+            referenceReservation.resize(totalBytes);
+            referenceBytes = totalBytes;
         }
 
         void setOperatorBytes(long byteCount) {
@@ -136,6 +167,7 @@ final class SelectResources {
         void emitEnd(String completeness) {
             releaseSlot();
             operatorBytes = 0;
+            referenceReservation.close();
             reserveBytes(sentRowBytes);
             cursor.awaitReader(this::requireCapacity);
             close();
@@ -146,6 +178,7 @@ final class SelectResources {
         public void close() {
             releaseSlot();
             reservation.close();
+            referenceReservation.close();
             statementReservation.close();
             stepReservation.close();
             suspendedReservation.close();

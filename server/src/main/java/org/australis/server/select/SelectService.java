@@ -1,10 +1,12 @@
 package org.australis.server.select;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
@@ -20,6 +22,7 @@ import org.australis.sql.oneshot.OneShotQuery;
 import org.australis.sql.syntax.SqlText;
 import org.australis.sql.syntax.TokenCursor;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -136,13 +139,16 @@ public final class SelectService implements AutoCloseable {
             StoredData.CatalogRead read,
             SelectCursor cursor,
             SelectResources.Grant grant) {
-        try (ClusterInput input =
-                new ClusterInput(process, storedData, read, catalog, cursor, grant::acquireReadSlot)) {
+        // A portal keeps the cursor after the statement has ended, so its listener must not keep the input.
+        AtomicReference<@Nullable Execution> runningExecution = new AtomicReference<>();
+        try (ClusterInput input = new ClusterInput(process, storedData, read, catalog, cursor, grant)) {
             input.requireCurrentDefinitions(query.listDependencies());
             input.requestProgress(query.listDependencies());
             grant.acquireSlot();
             Execution execution = new Execution(input, resources.getQuotaBytes(), grant::setOperatorBytes);
-            cursor.addCancellationListener(execution::cancel);
+            runningExecution.set(execution);
+            cursor.addCancellationListener(
+                    cause -> Optional.ofNullable(runningExecution.get()).ifPresent(running -> running.cancel(cause)));
             query.execute(
                     execution,
                     rows -> grant.emitRows(
@@ -150,6 +156,8 @@ public final class SelectService implements AutoCloseable {
                             () -> input.countRetainedBytes() + execution.countStepBytes(),
                             input::suspendReaders));
             return execution.describeCompleteness();
+        } finally {
+            runningExecution.set(null);
         }
     }
 }

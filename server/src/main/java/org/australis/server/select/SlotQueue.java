@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Grants a fixed number of slots in order of request. It is thread-safe. */
 final class SlotQueue {
@@ -23,14 +24,36 @@ final class SlotQueue {
         return requests.size() > slotCount;
     }
 
+    /** Lets the next request run if the first has held its slot for {@code sliceNanos}, and {@code target} has a free one for it. */
+    synchronized void tryMoveSlowHolder(SlotQueue target, long sliceNanos) {
+        if (hasWaitingRequest() && System.nanoTime() - requests.getFirst().grantNanos >= sliceNanos) {
+            Ticket substitute = target.tryAcquireSlot();
+            if (substitute != null) {
+                updateRequests(() -> requests.removeFirst().substitute = substitute);
+            }
+        }
+    }
+
+    private synchronized @Nullable Ticket tryAcquireSlot() {
+        if (requests.size() >= slotCount) {
+            return null;
+        }
+        Ticket ticket = new Ticket();
+        updateRequests(() -> requests.add(ticket));
+        return ticket;
+    }
+
     private synchronized void updateRequests(Runnable change) {
         change.run();
-        requests.stream().limit(slotCount).forEach(request -> request.grant.complete(true));
+        requests.stream().limit(slotCount).forEach(Ticket::grantSlot);
     }
 
     /** One thread's claim on a slot. Closing it releases the slot, or withdraws the request. */
     final class Ticket implements AutoCloseable {
         private final CompletableFuture<Boolean> grant = new CompletableFuture<>();
+        private long grantNanos;
+        /** The slot of another queue that has replaced this one. */
+        private @Nullable Ticket substitute;
 
         /** Completes with whether the slot was granted within the timeout. Call it once. */
         CompletableFuture<Boolean> requestSlot(long timeoutSeconds) {
@@ -41,7 +64,18 @@ final class SlotQueue {
         @Override
         public void close() {
             grant.complete(false);
-            updateRequests(() -> requests.remove(this));
+            updateRequests(() -> {
+                requests.remove(this);
+                if (substitute != null) {
+                    substitute.close();
+                }
+            });
+        }
+
+        private void grantSlot() {
+            if (grant.complete(true)) {
+                grantNanos = System.nanoTime();
+            }
         }
     }
 }

@@ -157,11 +157,33 @@ final class ContinuousPart {
         Map<String, Batch> referenceTables = new HashMap<>();
         plan.referenceTables()
                 .forEach(name -> referenceTables.put(name, execution.getInput().readReferenceTable(name)));
-        ChunkedQuery query = new ChunkedQuery(plan, execution.createOptions(queryStart, referenceTables));
-        long indexBytes = ReferenceJoinOperator.listJoins(plan).stream()
-                .mapToLong(join -> ReferenceJoinOperator.estimateIndexBytes(
-                        join, execution.getInput().readReferenceTable(join.table())))
-                .sum();
+        long indexBytes = estimateIndexBytes(referenceTables);
+        execution.getInput().addIndexBytes(indexBytes);
+        try {
+            runQuery(
+                    new ChunkedQuery(plan, execution.createOptions(queryStart, referenceTables)),
+                    covered,
+                    indexBytes,
+                    output);
+        } finally {
+            execution.getInput().addIndexBytes(-indexBytes);
+        }
+    }
+
+    /** The joins of one table with equal keys and columns share an index. */
+    private long estimateIndexBytes(Map<String, Batch> referenceTables) {
+        Map<List<Object>, Long> bytesByIndex = new HashMap<>();
+        for (PlanNode.ReferenceJoin join : ReferenceJoinOperator.listJoins(plan)) {
+            bytesByIndex.merge(
+                    List.of(join.table(), join.tableKeys(), join.tableSchema().size()),
+                    ReferenceJoinOperator.estimateIndexBytes(
+                            join, Objects.requireNonNull(referenceTables.get(join.table()))),
+                    Math::max);
+        }
+        return bytesByIndex.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private void runQuery(ChunkedQuery query, Span covered, long indexBytes, Consumer<Batch> output) {
         List<TableCursor> cursors = new ArrayList<>();
         try (Execution.Account account = execution.openAccount(query::cancel);
                 Execution.Account inputAccount = execution.openAccount(() -> {})) {

@@ -49,6 +49,9 @@ public interface SelectInput {
 
     Batch readReferenceTable(String name);
 
+    /** Precedes the indexing of reference tables, and throws if they do not fit. A negative {@code byteCount} releases the memory. */
+    default void addIndexBytes(long byteCount) {}
+
     /** Returns the extent of the request's streams. It does not change within one execution. */
     Extent getExtent(Request request);
 
