@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.australis.core.time.Span;
 import org.jspecify.annotations.Nullable;
 
@@ -62,21 +65,22 @@ final class GapFiles {
             return;
         }
         Map<String, String> idsByKey = readIndex();
-        String id = Objects.requireNonNullElseGet(
-                currentId,
-                () -> newGaps.stream()
-                        .map(gap -> idsByKey.get(gap.formatKey()))
-                        .filter(Objects::nonNull)
-                        .findFirst()
-                        .orElseGet(() -> StateFiles.computeDigest(tableCreationTime + " "
-                                        + newGaps.getFirst().formatKey())
-                                .toString()));
+        List<StreamGap> unlistedGaps = newGaps.stream()
+                .filter(gap -> !idsByKey.containsKey(gap.formatKey()))
+                .toList();
+        String id = Stream.concat(
+                        Stream.ofNullable(currentId),
+                        newGaps.stream()
+                                .map(gap -> idsByKey.get(gap.formatKey()))
+                                .filter(Objects::nonNull))
+                .findFirst()
+                .filter(candidate -> !hasGapOfAnyStream(idsByKey, candidate, unlistedGaps))
+                .orElseGet(() -> StateFiles.computeDigest(tableCreationTime + " "
+                                + unlistedGaps.getFirst().formatKey())
+                        .toString());
         stateFiles.appendLines(
                 INDEX_SUFFIX,
-                newGaps.stream()
-                        .filter(gap -> !idsByKey.containsKey(gap.formatKey()))
-                        .map(gap -> id + " " + gap.formatKey())
-                        .toList());
+                unlistedGaps.stream().map(gap -> id + " " + gap.formatKey()).toList());
         currentId = id;
         newGaps.forEach(gap -> storedIds.put(gap, idsByKey.getOrDefault(gap.formatKey(), id)));
     }
@@ -89,6 +93,18 @@ final class GapFiles {
                         new StreamGap(from, stream),
                         gap -> Optional.ofNullable(readIndex().get(gap.formatKey())))
                 .orElse(null);
+    }
+
+    /** Returns whether the file {@code id} has a gap of a stream of {@code gaps}. Another stream's gap may have lasted through both. */
+    private static boolean hasGapOfAnyStream(Map<String, String> idsByKey, String id, List<StreamGap> gaps) {
+        Set<String> streamParts =
+                gaps.stream().map(gap -> removeStart(gap.formatKey())).collect(Collectors.toSet());
+        return idsByKey.entrySet().stream()
+                .anyMatch(entry -> entry.getValue().equals(id) && streamParts.contains(removeStart(entry.getKey())));
+    }
+
+    private static String removeStart(String key) {
+        return key.substring(key.indexOf(' ') + 1);
     }
 
     private Map<String, String> readIndex() {
