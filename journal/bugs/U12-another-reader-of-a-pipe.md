@@ -9,7 +9,7 @@ Admitted by the journal, and listed by a review of the caveats, by a model. The 
 **Wrong guess.** That no fix was possible, since a pipe has no count of the bytes that have passed it. The agent can leave a byte in it.
 
 **Fix.** `AnonymousPipe` only copies the last line feed to the spool. The next `splice` overwrites that copy, so after any kill the pipe begins with a line feed if the spool ends with one.
-A run that does not find it, at any look, reports a loss, as a socket does: one bad row and a gap. That notices every program that reads lines, or all that the pipe has.
+A run that does not find it, at any look, reports a loss, as a socket does: one bad row and a gap. That notices every program that reads lines, or all that the pipe has. The line after it is a bad row ([N2860](N2860-fragment-after-another-reader.md)).
 
 **Costs.** The pipe is never empty, so an idle agent polls it every 5 ms instead of blocking, which is added to the latency. A later reader of the pipe gets one empty line. A capture of an earlier release continues as before.
 A run of 64 blank lines can lose one to a kill between the two writes.

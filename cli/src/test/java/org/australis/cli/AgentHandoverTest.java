@@ -91,26 +91,37 @@ class AgentHandoverTest extends SingleNodeFixture {
     }
 
     /** The first capture has a parsed row only of stream 1, and its successor begins with stream 2. */
-    @Test
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
     @Timeout(180)
-    @ExpectedToFail(value = "N2602", withExceptions = AssertionError.class)
-    void aSuccessorThatBeginsWithAnotherStreamParsesTheCapture() throws Exception {
-        createTable("unparsed", 1, 2);
-        Path path = directory.resolve("unparsed.socket");
-        Object[] command = {"ingest", "unparsed", "--listen=unix:" + path, "--marker=END"};
-        try (CommandProcess agent = startCommand(command)) {
+    void aSuccessorThatBeginsWithAnotherStreamParsesTheCapture(boolean hasSameSocket) throws Exception {
+        String table = "unparsed_" + hasSameSocket;
+        createTable(table, 1, 2);
+        Path path = directory.resolve(table + ".socket");
+        try (CommandProcess agent = startCommand("ingest", table, "--listen=unix:" + path, "--marker=END")) {
             agent.waitForOutput("listening on");
             GapTest.sendText(path, formatRows("1,1,10", "2,1,x\nEND", "3,1,30"));
             agent.waitForExit();
         }
-        try (CommandProcess agent = startCommand(command)) {
+        Path laterPath = hasSameSocket ? path : directory.resolve(table + ".other");
+        try (CommandProcess agent = startCommand(
+                "ingest",
+                table,
+                "--listen=unix:" + laterPath,
+                "--marker=END",
+                "--from=boundary",
+                "--on-overlap=continue")) {
             agent.waitForOutput("listening on");
-            GapTest.sendText(path, formatRows("5,2,50"));
+            GapTest.sendText(laterPath, formatRows("5,2,50"));
             agent.waitForOutput("rows read 1");
-            GapTest.sendText(path, formatRows("6,1,60"));
+            GapTest.sendText(laterPath, formatRows("6,1,60\nEND"));
             agent.waitForOutput("rows read 2");
-            assertThat(directory.resolve("spool/unparsed.captures").toFile().list())
+            assertThat(directory
+                            .resolve("spool/" + table + ".captures")
+                            .toFile()
+                            .list())
                     .hasSize(1);
+            assertThat(readRecordUntil(table, 6)).isEqualTo("1,11,10 1,11,30 2,12,50");
         }
     }
 
@@ -197,6 +208,27 @@ class AgentHandoverTest extends SingleNodeFixture {
         assertTakenLineLeavesGap("taken", "read line; read line");
     }
 
+    /** The other program takes the line feed and the first digit of 71. */
+    @Test
+    @Timeout(180)
+    void theRestOfALineThatAnotherProgramHasBegunIsABadRow() throws Exception {
+        createTable("cut_line", 1);
+        Process agents = startTwoAgentsOnOnePipe(
+                "cut_line", "dd bs=1 count=2 of=/dev/null; set -- \"$@\" --on-error=skip --on-gap=abandon");
+        try (Writer producer = agents.outputWriter(StandardCharsets.UTF_8)) {
+            producer.append("n,id,ts\n10,1," + formatTime(1) + "\nx,1," + formatTime(2) + "\n")
+                    .flush();
+            agents.inputReader(StandardCharsets.UTF_8).readLine();
+            producer.append("71,1," + formatTime(4) + "\n50,1," + formatTime(5) + "\n90,1," + formatTime(9) + "\n");
+        }
+        assertThat(agents.waitFor()).isZero();
+        assertThat(directory.resolve("spool/cut_line.abandoned.jsonl"))
+                .content()
+                .contains("\"n\":50")
+                .doesNotContain("\"n\":1}");
+        assertThat(directory.resolve("spool/cut_line.bad-rows.jsonl")).content().contains("its start may be missing");
+    }
+
     /** The pipe then begins with a line feed, as if nobody had read from it. */
     @Test
     @ExpectedToFail(value = "U12", withExceptions = AssertionError.class)
@@ -206,14 +238,14 @@ class AgentHandoverTest extends SingleNodeFixture {
         assertTakenLineLeavesGap("taken_exactly", "dd bs=1 count=" + byteCount + " of=/dev/null");
     }
 
-    /** The loss is a bad row, which stops the second agent. */
+    /** The loss and the line after it are bad rows, each of which stops an agent. */
     private static void assertTakenLineLeavesGap(String table, String script) throws Exception {
         createTable(table, 1);
-        Process agents = startTwoAgentsOnOnePipe(table, script + "; \"$@\"");
+        Process agents = startTwoAgentsOnOnePipe(table, script + "; \"$@\"; \"$@\"");
         try (Writer producer = agents.outputWriter(StandardCharsets.UTF_8)) {
             producer.append(formatRows("1,1,10", "2,1,x")).flush();
             agents.inputReader(StandardCharsets.UTF_8).readLine();
-            producer.append(formatTime(4) + ",1,40\n" + formatTime(9) + ",1,90\n");
+            producer.append(formatTime(4) + ",1,40\n" + formatTime(8) + ",1,80\n" + formatTime(9) + ",1,90\n");
         }
         agents.waitFor();
         assertThat(listStatuses(table).getFirst().listHoles())

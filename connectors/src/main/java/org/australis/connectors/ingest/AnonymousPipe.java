@@ -13,9 +13,10 @@ import org.australis.connectors.input.RowChunk;
  */
 final class AnonymousPipe {
     private static final byte[] LINE_FEED = {'\n'};
-    /** It ends with a carriage return, since the pipe has no line feed that belongs to it. */
-    private static final byte[] LOSS_REPORT =
-            (Input.LOSS_PREFIX + "another program has read from the pipe\r").getBytes(StandardCharsets.UTF_8);
+    /** Its line ends with a carriage return, since the pipe has no line feed that belongs to it. The other program may have stopped within a line. */
+    private static final byte[] LOSS_REPORT = (Input.LOSS_PREFIX + "another program has read from the pipe\r"
+                    + Input.FRAGMENT_PREFIX)
+            .getBytes(StandardCharsets.UTF_8);
 
     private final LinuxPipe pipe;
     private final ByteSpool spool;

@@ -45,6 +45,8 @@ public final class Ingest implements Closeable {
     private @Nullable CommandQueue queue;
     private boolean hasWaitedForInput;
     private String ownCaptureName = "";
+    /** The name of this command's socket or named pipe, or null. */
+    private @Nullable String ownInputName;
 
     /** {@code messages} gets progress lines, from any thread. */
     public Ingest(
@@ -197,6 +199,7 @@ public final class Ingest implements Closeable {
                             ? AnonymousPipe::receiveBytes
                             : receiver);
             ownCaptureName = capture.directory.getName();
+            ownInputName = options.mode().joinsProducer() ? description.inputName() : null;
             try {
                 if (connectTable().reference()) {
                     try {
@@ -249,14 +252,15 @@ public final class Ingest implements Closeable {
         }
     }
 
-    /** Parses what ended runs have captured for {@code streams}, oldest first, so that it precedes this command's input. */
+    /** Parses what ended runs have captured for {@code streams} or from the same producer, oldest first, so that it precedes this command's input. */
     private void recoverCaptures(List<StreamDescription> streams) throws InterruptedException {
         for (CaptureDirectory directory : getContext().registry().listCaptures()) {
             Description description = directory.readDescription();
             if (description == null
                     || ownCaptureName.equals(directory.getName())
                     || (options.mode().mayEnd() && getContext().queue().precedesCapture(directory.getName()))
-                    || !mayHaveRows(directory, description.options().streams(), streams)) {
+                    || !(description.inputName().equals(ownInputName)
+                            || mayHaveRows(directory, description.options().streams(), streams))) {
                 continue;
             }
             try (Capture capture = Capture.tryOpenEnded(directory, description, messages)) {

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.client.Source;
 import org.australis.client.SourceOptions;
@@ -92,6 +93,13 @@ final class SpoolRecovery implements AutoCloseable {
                 .filter(stream -> inputId.equals(
                         histories.getOrDefault(stream, StreamHistory.EMPTY).inputId()));
         return Stream.concat(spooledStreams, extendedStreams).distinct().toList();
+    }
+
+    /** Returns the streams of the spools that this run has open. Another run that has one of them would wait for its spool. */
+    Set<String> listOpenStreams() {
+        return openSpools.values().stream()
+                .flatMap(spool -> listStreams(spool.directory).stream())
+                .collect(Collectors.toSet());
     }
 
     /** Opens the spools of {@code streams}, which this run has locked. */

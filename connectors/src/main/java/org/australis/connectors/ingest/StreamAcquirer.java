@@ -223,9 +223,8 @@ final class StreamAcquirer implements ChunkFilter {
                 .toList();
         List<String> lockedNames =
                 lockedStreams.stream().map(StreamDescription::name).toList();
-        if (captureRecovery != null && acquiredStreams.isEmpty() && !lockedStreams.isEmpty()) {
-            captureRecovery.recoverCaptures(lockedStreams);
-            context.locks().retainLocks(Set.copyOf(lockedNames));
+        if (captureRecovery != null) {
+            recoverCaptures(captureRecovery, lockedStreams);
         }
         recovery.openSpools(lockedNames);
         refreshStatuses(streams);
@@ -250,6 +249,28 @@ final class StreamAcquirer implements ChunkFilter {
                     stream.name(), point, heldRows, options.continuity().overlap());
             acquiredStreams.add(stream.name());
         }
+    }
+
+    /** The runs that parse the captures must leave this one's streams and spools alone, and keep no lock. */
+    private void recoverCaptures(CaptureRecovery captures, List<StreamDescription> joiningStreams)
+            throws InterruptedException {
+        Set<String> usedNames = new HashSet<>(acquiredStreams);
+        usedNames.addAll(recovery.listOpenStreams());
+        List<StreamDescription> streams = joiningStreams.stream()
+                .filter(stream -> !usedNames.contains(stream.name()))
+                .toList();
+        if (streams.isEmpty()) {
+            return;
+        }
+        Set<String> lockedNames = new HashSet<>(acquiredStreams);
+        joiningStreams.forEach(stream -> lockedNames.add(stream.name()));
+        context.locks().withholdNames(usedNames);
+        try {
+            captures.recoverCaptures(streams);
+        } finally {
+            context.locks().withholdNames(Set.of());
+        }
+        context.locks().retainLocks(lockedNames);
     }
 
     /**

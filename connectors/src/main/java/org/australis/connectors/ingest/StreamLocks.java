@@ -24,6 +24,7 @@ final class StreamLocks implements AutoCloseable {
     private final FileChannel channel;
     private final Predicate<String> isReserved;
     private final Map<String, FileLock> locks = new HashMap<>();
+    private Set<String> withheldNames = Set.of();
 
     /** {@code isReserved} tells the names that another command is waiting for. */
     StreamLocks(StateFiles files, Predicate<String> isReserved) throws IOException {
@@ -34,7 +35,7 @@ final class StreamLocks implements AutoCloseable {
 
     /** Returns false if another command has locked or reserved {@code name}. */
     boolean tryLock(String name) {
-        if (!isLocked(name) && isReserved.test(name)) {
+        if (withheldNames.contains(name) || (!isLocked(name) && isReserved.test(name))) {
             return false;
         }
         long position = StateFiles.computeDigest(name).getMostSignificantBits() >>> 2;
@@ -51,7 +52,12 @@ final class StreamLocks implements AutoCloseable {
     }
 
     boolean isLocked(String name) {
-        return locks.containsKey(name);
+        return locks.containsKey(name) && !withheldNames.contains(name);
+    }
+
+    /** Makes {@code names} look locked by another command until the next call, for a run within another one. */
+    void withholdNames(Set<String> names) {
+        withheldNames = names;
     }
 
     /** Releases all locks but those of {@code names}. */

@@ -133,12 +133,16 @@ final class LineReader {
         return isInsideObject || markIndex >= 0;
     }
 
-    /** An unclosed object fails the whole input, since the records after it cannot be told apart. */
+    /** An unclosed object fails the whole input, since the records after it cannot be told apart. One that a loss has cut is returned as it is, and so is a bad row. */
     private TextRecord readIndentedObject(TextRecord first) throws IOException {
         isInsideObject = true;
         StringBuilder text = new StringBuilder(first.text());
         boolean validUtf8 = first.validUtf8();
         for (int depth = 1; depth > 0; ) {
+            int length = bufferLine();
+            if (markers.isLossReport(buffer, start, start + length)) {
+                break;
+            }
             TextRecord line = text.length() <= MAX_RECORD_BYTES ? readLineOrMarker() : null;
             if (line == null
                     || markers.isMarker(line)
@@ -193,6 +197,9 @@ final class LineReader {
         }
         TextRecord line = decodeLine(++lineCount, buffer, start, length);
         start += length;
+        if (line.text().equals(Input.FRAGMENT_PREFIX)) {
+            line = new TextRecord(line.lineNumber(), "", true);
+        }
         if (start == end
                 && input.framing() == Input.Framing.PIPE
                 && !isCompleteWithoutTerminator(line.text().strip())) {

@@ -52,8 +52,7 @@ final class MarkerConverter {
 
     /** Returns whether the line {@code bytes[from..to)} is a marker. */
     boolean isMarker(byte[] bytes, int from, int to) {
-        return startsWith(bytes, from, to, prefixBytes)
-                || (mayHaveLossReport() && startsWith(bytes, from, to, LOSS_PREFIX_BYTES));
+        return startsWith(bytes, from, to, prefixBytes) || isLossReport(bytes, from, to);
     }
 
     boolean isMarker(TextRecord line) {
@@ -76,6 +75,10 @@ final class MarkerConverter {
             return RowChunk.createRejected(
                     List.of(new Rejection(input.name(), line.lineNumber(), null, cause, line.text())));
         }
+    }
+
+    boolean isLossReport(byte[] bytes, int from, int to) {
+        return mayHaveLossReport() && startsWith(bytes, from, to, LOSS_PREFIX_BYTES);
     }
 
     private boolean isLossReport(TextRecord line) {

@@ -11,6 +11,9 @@ record TextRecord(long lineNumber, String text, boolean validUtf8) {
 
     /** Describes a record that is not text. The prefix is a zero byte and a 32-bit schema id, which is below 2^24 in practice. */
     String describeEncodingError() {
+        if (text.startsWith(Input.FRAGMENT_PREFIX)) {
+            return "the line follows a loss, so its start may be missing";
+        }
         if (text.startsWith("\0\0")) {
             return "the record begins like the 5-byte prefix of a Kafka schema registry; ingest --topic reads JSON after that prefix, but not Avro or Protobuf";
         }

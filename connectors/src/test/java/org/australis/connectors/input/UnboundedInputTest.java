@@ -38,6 +38,28 @@ class UnboundedInputTest {
     Path directory;
 
     @Test
+    void aLossEndsAnIndentedObject() throws InterruptedException {
+        String object = "{\n\"ts\":\"2027-01-02\",\n\"n\":10\n}\n";
+        Input input = Input.fromStandardInput(createStream(
+                        object,
+                        "{\n\"ts\":\"2027-01-02\",\n",
+                        Input.LOSS_PREFIX + "cause\r" + Input.FRAGMENT_PREFIX,
+                        "}\n",
+                        object))
+                .withFraming(Input.Framing.PIPE);
+        assertThat(readValues(input))
+                .containsExactly("1", "rejected line 5", "rejected line 7", "rejected line 8", "1");
+    }
+
+    @Test
+    void aPipeMayEndAfterALoss() throws InterruptedException {
+        Input input = Input.fromStandardInput(
+                        createStream("ts,n\n2027-01-01,10\n", Input.LOSS_PREFIX + "cause\r" + Input.FRAGMENT_PREFIX))
+                .withFraming(Input.Framing.PIPE);
+        assertThat(readValues(input)).containsExactly("1", "rejected line 3");
+    }
+
+    @Test
     void anOpenQuoteEndsWithItsDatagram() throws InterruptedException {
         Input input = Input.fromStandardInput(createStream(
                         "ts,n\n", "2027-01-01,\"10\n" + Input.WRITER_END, "2027-01-01,20\n2027-01-01,\"30\n"))
