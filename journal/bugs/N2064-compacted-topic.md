@@ -10,6 +10,6 @@ Found by the connectors tester, a model, on real processes. 502 of 627 rows were
 
 **Costs.** Transactions with keys need `DescribeConfigs`. Refusing every unknown policy would exclude public brokers that permit only reading.
 
-**Not covered.** A topic that is compacted only between two checks of an agent has the offsets of one with transactions. A refusal is remembered ([N2523](N2523-gap-after-compaction.md)).
+**Not covered.** A topic that is compacted only between two checks of an agent has the offsets of one with transactions. A refusal is remembered ([N2523](N2523-gap-after-compaction.md), [N2863](N2863-hidden-compaction-is-forgotten.md)).
 
 **Tests.** `KafkaLossTest.aCompactedTopicIsRefused` and `PartitionReaderTest.aSkippedOffsetBeforeAKeyMayBeACompactedRow`.

@@ -6,9 +6,9 @@ Found by the connectors tester, a model, on real processes. Up to half of the ro
 
 **Cause.** At a start, `--max-lag` was suspended only for the lag.
 
-**Fix.** The age of the group's boundary counts as an outage, unless each partition still has the leader epoch of its last record. Each commit also stores the end of a current wait, since a second restart finds the new epoch.
+**Fix.** The time since Kafka last answered a run of the group counts as an outage or, if no commit has that time, the age of the group's boundary. Each commit also stores the end of a current wait.
 
-**Costs.** A restart beside a quiet partition delays the boundary by its downtime, at most 2 minutes.
+**Costs.** A restart delays the boundary by its downtime, at most 2 minutes.
 
 **Tests.** `KafkaLossTest.anAgentThatRestartsWithItsBrokerWaitsForTheProducers` and `.aSecondRestartContinuesTheWaitForTheProducers`.
 

@@ -6,8 +6,8 @@ Found by the tester of the agent's fixes, a model, on real processes. The record
 
 **Cause.** Each suspect marker replaced the last, and only a file, pipe or socket confirms one when it is idle.
 
-**Fix.** The next marker confirms a suspect one that is not after it. That depends on the offsets alone, so a replay repeats it.
+**Fix.** That of [N2822](N2822-suspect-rows-stop-a-topic.md).
 
-**Costs.** Two future markers in sequence that are read late advance the boundary, as in earlier releases.
+**Failed attempt.** The next marker confirmed a suspect one, even if it was suspect itself ([N2821](N2821-two-future-markers.md)).
 
-**Tests.** `PartitionReaderTest.markersWhoseRecordTimesAreSlowContinueAfterAPause`.
+**Tests.** `PartitionReaderTest.recordsWhoseTimesAreSlowContinueAfterAPause`.

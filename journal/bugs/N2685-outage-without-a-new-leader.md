@@ -6,8 +6,8 @@ Found by the tester of the agent's fixes, a model, on real processes. The broker
 
 **Cause.** The leader epoch was unchanged, and the wait of [N2067](N2067-restart-with-the-broker.md) is stored in Kafka, which was down.
 
-**Fix.** The machine's state records whether an outage or its wait is in progress. If so, the next run counts the age of its boundary as an outage.
+**Fix.** Each commit has the time at which Kafka last answered, and the next run counts all time since then as an outage ([U2](U2-backlogs-after-a-kafka-outage.md)). A first fix stored a flag in the machine's state, which missed an outage that no agent saw.
 
-**Costs.** The state file `outage-TOPIC_ID.v1.json`. An outage that no agent of this machine has seen belongs to [U2](U2-backlogs-after-a-kafka-outage.md).
+**Costs.** Those of U2.
 
-**Tests.** `KafkaLossTest.anAgentThatIsKilledDuringAnOutageWaitsForTheProducers`.
+**Tests.** `KafkaLossTest.theTimeWithoutAnAgentCountsAsAnOutage` and `OutageTrackerTest.aRestartContinuesTheWaitOrCountsTheTimeSinceTheLastAnswer`.

@@ -8,6 +8,6 @@ Found by the tester of the agent's fixes, a model, on real processes. It came wi
 
 **Fix.** A consumer of its own validates the fetched end.
 
-**Costs.** A broker cannot tell where an epoch that it has never had diverges, so the partition is read again from its start.
+**Costs.** A broker cannot tell where an epoch that it has never had diverges, so the records themselves are compared ([N2824](N2824-restored-broker-reuses-its-epoch.md)).
 
 **Tests.** `KafkaLossTest.aLaterLeaderEpochOfThisMachineBlocksNoRun`.

@@ -1,16 +1,34 @@
 # U2: After a Kafka outage, the boundary passed the producers' backlog
 
-Status: open
+Status: open only for a producer that reconnects after the wait
 
 Admitted by the manual since [N37](N37-clock-after-broker-restart.md), and listed by a review of the caveats, by a model.
 
 **Cause.** The clock was suspended for at most 10 s, less than some producers' backoff. And `--max-disorder` defaulted to the lag, so the first backlog in a partition made every other late.
 
-**Fix.** The suspension lasts as long as the outage, which bounds an exponential backoff, up to the 2 minutes after which a Java producer fails its records. A restart continues it ([N2067](N2067-restart-with-the-broker.md)). With `--max-lag` alone, the clock sets the boundary. Rows advance it only a batch of 50,000 offsets later, which bounds the held rows of a long backlog. The batches depend on the offsets alone, so a replay rejects the same rows. Suspending the rows by time was rejected, since a replay could not repeat it.
+**Fix.**
 
-**Costs.** After an outage, a topic with only `--max-lag` sends no row for as long again, at most 2 minutes. Its boundary advances every 200 ms instead of with each row. With `--max-disorder`, rows advance it at once, as before.
+| Part | Rule |
+|---|---|
+| The wait | It lasts as long as the outage, which bounds an exponential backoff, up to the 2 minutes after which a Java producer fails its records. A restart continues it ([N2067](N2067-restart-with-the-broker.md)). |
+| An outage that no agent saw | Each commit has the time at which Kafka last answered. The next run counts all time since then as an outage. |
+| Backlogs in any order | With `--max-lag` alone, no row advances the boundary. Only the committed boundaries of the clock make a row late, so a replay rejects the same rows. |
+| Memory for a long backlog | After 100,000 offsets without a boundary, a partition waits for one of the clock. If that is over 100,000 offsets further, `BacklogScan` reads up to it, and finds the earliest row after each fetch. The second pass advances the boundary to those times, but not before a loss. |
 
-**Tests.** `OutageTrackerTest`, `KafkaLossTest.theBacklogOfOneProducerMakesNoRowOfAnotherLate` and `PartitionReaderTest`. `OutageTrackerTest.theClockWaitsForAProducerWhoseBackoffExceedsTheOutage` is expected to fail.
+**Failed attempts.**
+
+| Attempt | Why it failed |
+|---|---|
+| Rows advance the boundary 50,000 offsets later | One producer's longer backlog made another's late. |
+| Rows advance it 2 minutes later, or only under memory pressure | Not built: each only moves that limit. |
+| The downtime counts only if a partition has a new leader, or the machine's state shows an outage | A paused broker keeps its leader. It also counted the boundary's whole age at each restart within the wait. |
+
+**Costs.** After an outage or a restart, a topic with only `--max-lag` sends no row for as long again, at most 2 minutes, plus the lag. Its boundary advances every 200 ms instead of with each row.
+A long backlog is fetched and parsed twice, and its first row is sent after the first pass. An early row keeps all rows between its time and its offset in memory. Beyond half of the heap the command fails, and loses no row.
+With `--max-disorder`, rows advance the boundary at once, as before. The offsets' metadata has version 5.
+
+**Tests.** `OutageTrackerTest`, `PartitionReaderTest.aLongBacklog...`, and in `KafkaLossTest` `theBacklogOfOneProducerMakesNoRowOfAnotherLate`, `aLongBacklogOfOneProducerMakesNoRowOfAnotherLate` and `theTimeWithoutAnAgentCountsAsAnOutage`.
+`OutageTrackerTest.theClockWaitsForAProducerWhoseBackoffExceedsTheOutage` is expected to fail.
 
 ## Counterexample to what remains
 
@@ -24,16 +42,30 @@ Kafka answers again at time R, and the agent waits until R + W, for any W.
 Until R + W, neither producer sends the brokers a byte, so the agent must act alike. A hole instead of the advance would need an operator after each restart of a broker in history 1.
 Late rows are bad rows, and stay in Kafka. Only markers exclude history 2.
 
-**The earlier limit of 10 s plus the lag cannot hold beside the fix.** With W = 10 s, history 1 needs the advance that makes the rows of a producer with a backoff of 20 s late. So each W trades time against rows, and the rows come first.
+The same holds for the first run of a group, with R as its start. It knows neither of an earlier outage nor a bound of its length, and its W is the lag. Any greater W would delay every first start.
 
-| Attempt to keep both | Why it fails |
+## The promises that conflict
+
+These are those of the manual of 322e186d.
+
+| | Promise | Source | Needs |
+|---|---|---|---|
+| A | Killing a broker neither loses nor repeats a row. The final record equals that of a failure-free run. | `docs/kafka.md`, first paragraph; `docs/guarantees.md`, stable output | W above every producer's backoff |
+| B | After an outage, `--max-lag` is suspended for at most 10 s plus the lag. | `docs/kafka.md`, input | W of at most 10 s plus the lag |
+| C | Output is stable and current 30 s after any fault other than a split. | `docs/guarantees.md`, correction | W below 30 s |
+| D | With `--max-lag`, queries stay stable under a quiet sky, also if the pipeline has died. | `docs/live-input.md`, boundaries | A finite W |
+
+By the counterexample, A contradicts each of B, C and D for a producer whose backoff exceeds that promise's W. A loss is worse than a delay, so the agent gives up B and C, and keeps D:
+
+| Outage, or time without an agent | A | B | C | D |
+|---|---|---|---|---|
+| Up to 10 s | Holds if the backoff is at most the outage | Holds | Holds | Holds |
+| 10 s to about 30 s | The same | Broken | Holds | Holds |
+| Longer | The same, up to 2 minutes | Broken | Broken | Holds |
+
+B and C are broken only for the streams of a topic whose boundary comes from the clock. Markers keep all four.
+
+| Attempt to keep A and B | Why it fails |
 |---|---|
 | Advance after 10 s, and fill the span of the outage later | That producer also has rows after R + 10 s. A source can send no row without declaring its span complete. |
 | Advance once every producer in `DescribeProducers` has written again | It lists only idempotent producers that have written before. The others would lose rows that they now keep. |
-
-## What the counterexample does not cover
-
-An outage that changes no leader, and lies wholly between two runs, causes no wait. Waiting at every start would cover it, but delay each restart by its downtime. This is a choice.
-
-One producer's backlog of over 50,000 offsets in a partition can make that of another late, although both arrive during the wait. This is not fixed. The agent could read each backlog twice, first for the earliest time after each offset,
-but it would have to hold up to all rows of the outage, and its sorter has no files.

@@ -336,6 +336,16 @@ interface AgentInput extends Closeable {
             }
         }
 
+        /** Returns whether partition 0 has a record after {@code offset}, but none at it. */
+        boolean lacksRecord(long offset) {
+            try (KafkaConsumer<String, String> consumer = broker.createConsumer(name)) {
+                consumer.seek(new TopicPartition(name, 0), offset);
+                return consumer.poll(Duration.ofSeconds(5)).records(new TopicPartition(name, 0)).stream()
+                        .limit(1)
+                        .anyMatch(record -> record.offset() > offset);
+            }
+        }
+
         /** Returns whether partition 0 has no record before {@code offset}. */
         boolean isCompactedUpTo(long offset) {
             try (KafkaConsumer<String, String> consumer = broker.createConsumer(name)) {

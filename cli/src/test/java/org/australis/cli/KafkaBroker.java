@@ -60,6 +60,8 @@ sasl.mechanism.inter.broker.protocol=PLAIN
 listener.name.sasl_plaintext.plain.sasl.jaas.config=%4$s user_test="test";
 log.dirs=%3$s
 auto.create.topics.enable=false
+authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+allow.everyone.if.no.acl.found=true
 broker.heartbeat.interval.ms=200
 broker.session.timeout.ms=3000
 log.cleaner.backoff.ms=500
@@ -124,6 +126,23 @@ transaction.state.log.min.isr=1
                 log.truncate(entry.getValue());
             }
         }
+        startProcess();
+    }
+
+    /** Runs {@code action}, and restarts the broker from a copy of the files that it had before. It then uses its leader epochs again. */
+    void restoreCopyAfter(Executable action) throws Throwable {
+        Path data = directory.resolve("data");
+        Path copy = directory.resolve("data-copy");
+        process.close();
+        assertThat(new ProcessBuilder("cp", "-a", data.toString(), copy.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+        startProcess();
+        action.execute();
+        process.close();
+        Directories.deleteRecursively(data);
+        Files.move(copy, data);
         startProcess();
     }
 

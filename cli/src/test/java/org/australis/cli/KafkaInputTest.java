@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code ingest --topic} passes no record that it has not read, and a restart continues like an uninterrupted run. */
 @Timeout(90)
@@ -66,6 +68,37 @@ class KafkaInputTest extends RestoreFixture {
                 waitForCommittedOffsets("ending");
                 producer.abortTransaction();
                 assertThat(readRecord("ending")).isEqualTo("1,11,2");
+            }
+        }
+    }
+
+    @Test
+    void theFirstRecordOfAPartitionMayLackAKeyOfAnExpression() throws Exception {
+        createTable("optional", 1);
+        broker.createTopic("optional", 2);
+        sendValues("optional", 0, "{\"ts\":\"" + formatTime(1) + "\",\"id\":1,\"sigma\":5}");
+        sendValues("optional", 1, "{\"ts\":\"" + formatTime(2) + "\",\"id\":1}");
+        runCommand(createCommand("optional", "--exit-at-end", "--close", "--set=n = sigma"))
+                .assertSuccess();
+        assertThat(readRecord("optional")).isEqualTo("1,11,5 1,11,");
+    }
+
+    /** The records' timestamps are 90 s slow, and the rows before the pause are 200 s old. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rowsWhoseRecordTimesAreSlowAreSentAfterAPause(boolean exitsAtEnd) throws Exception {
+        String name = "slow_" + exitsAtEnd;
+        createTableAndTopic(name);
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+            sendBlockWithSlowTimestamp(producer, name, Instant.now().minusSeconds(200));
+            sendBlockWithSlowTimestamp(producer, name, Instant.now());
+            try (CommandProcess agent =
+                    startCommand(createCommand(name, "--marker=#end", "--exit-at-end=" + exitsAtEnd))) {
+                while (!exitsAtEnd && !agent.readOutput().matches("(?s).*acknowledged ([2-9]|\\d\\d).*")) {
+                    sendBlockWithSlowTimestamp(producer, name, Instant.now());
+                    Thread.sleep(200);
+                }
+                agent.waitForOutput("acknowledged ([2-9]|\\d\\d)");
             }
         }
     }
@@ -381,6 +414,15 @@ class KafkaInputTest extends RestoreFixture {
                     .isEmpty()) {
                 Thread.sleep(50);
             }
+        }
+    }
+
+    private static void sendBlockWithSlowTimestamp(KafkaProducer<String, String> producer, String topic, Instant now)
+            throws Exception {
+        Instant time = now.truncatedTo(ChronoUnit.MILLIS);
+        for (String value : List.of("{\"ts\":\"" + time + "\",\"id\":1,\"n\":1}", "#end " + time.plusMillis(1))) {
+            producer.send(new ProducerRecord<>(topic, 0, time.minusSeconds(90).toEpochMilli(), null, value))
+                    .get();
         }
     }
 

@@ -17,6 +17,14 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -159,6 +167,37 @@ class KafkaLossTest extends SingleNodeFixture {
         assertThat(readRecord("partial")).isEqualTo("1,11,1 1,11,1 1,11,2 1,11,2 1,11,3 1,11,8");
     }
 
+    /** The agent outlives the broker, and fails while the node has not received the rows of seconds 2 and 3. */
+    @Test
+    void aLossInOnePartitionWhileSegmentsAreInFlightStopsNoLaterRun() throws Throwable {
+        String name = "in_flight";
+        createTable(name, 1);
+        broker.createTopic(name, 2);
+        NodeOutage outage = new NodeOutage();
+        try (CommandProcess agent = startCommand(createCommand(name, "--marker=#end"))) {
+            sendToBothPartitions(name, formatJson(0, 1), "#end " + formatTime(1));
+            agent.waitForOutput("acknowledged 2");
+            outage.stopNode();
+            sendToBothPartitions(name, formatJson(2, 1), "#end " + formatTime(3));
+            broker.crashAndLoseWrites(List.of(name), () -> {
+                sendToBothPartitions(name, formatJson(3, 1), "#end " + formatTime(4));
+                agent.waitForOutput("rows read 6");
+            });
+            assertThat(agent.waitForExit()).isOne();
+        } finally {
+            outage.startNode();
+        }
+        sendToBothPartitions(
+                name, "#end " + formatTime(6), "#end " + formatTime(7), formatJson(8, 1), "#end " + formatTime(9));
+
+        runCommand(createCommand(name, "--marker=#end", "--exit-at-end", "--on-gap=abandon"))
+                .assertSuccess();
+
+        assertThat(listStatuses(name).getFirst().listHoles()).isEmpty();
+        assertThat(readRecordUntil(name, 9)).isEqualTo("1,11,0 1,11,0 1,11,2 1,11,2 1,11,8 1,11,8");
+        assertThat(listStatuses(name).getFirst().abandonedSpans()).containsExactly(GapTest.createSpan(3, 7));
+    }
+
     @Test
     void theBacklogOfOneProducerMakesNoRowOfAnotherLate() throws Exception {
         createTableAndTopic("merged", 1);
@@ -176,7 +215,7 @@ class KafkaLossTest extends SingleNodeFixture {
         sendValues("rebooted", formatJson(1, 1));
         runCommand(createCommand("rebooted", "--exit-at-end")).assertSuccess();
         broker.crashAndRestart();
-        assertClockIsSuspended("rebooted", 0);
+        assertClockIsSuspended("rebooted");
     }
 
     /** The second agent commits an offset of the current leader, so only its stored suspension tells the third of the outage. */
@@ -189,26 +228,153 @@ class KafkaLossTest extends SingleNodeFixture {
         sendValues("restarted", formatJson(1, 1));
         runCommand(createCommand("restarted", "--exit-at-end", "--max-lag=100ms"))
                 .assertSuccess();
-        assertClockIsSuspended("restarted", 0);
+        assertClockIsSuspended("restarted");
     }
 
-    /** The leader stays the same, and the agent can commit nothing during the outage. The next one waits since its old boundary. */
+    /** An outage may have ended just before the start, although the leader is the same and no agent has seen one. */
     @Test
-    void anAgentThatIsKilledDuringAnOutageWaitsForTheProducers() throws Exception {
-        createTableAndTopic("stopped", 1);
-        sendValues("stopped", formatJson(1, 1));
-        runCommand(createCommand("stopped", "--exit-at-end")).assertSuccess();
-        try (CommandProcess agent = startCommand(createCommand("stopped", "--max-lag=1000d"))) {
-            sendValues("stopped", formatJson(2, 1));
-            agent.waitForOutput("rows read 1");
-            broker.sendSignal("STOP");
-            while (!hasStoredOutage("stopped")) {
-                Thread.sleep(20);
+    void theTimeWithoutAnAgentCountsAsAnOutage() throws Exception {
+        createTableAndTopic("unobserved", 1);
+        sendValues("unobserved", formatJson(1, 1));
+        runCommand(createCommand("unobserved", "--exit-at-end")).assertSuccess();
+        assertClockIsSuspended("unobserved");
+    }
+
+    @Test
+    void aLongBacklogOfOneProducerMakesNoRowOfAnotherLate() throws Exception {
+        createTableAndTopic("long_backlog", 1);
+        int rowCount = 250_000;
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+            for (int index = 0; index < rowCount; index++) {
+                var _ = producer.send(new ProducerRecord<>("long_backlog", formatJson(1 + index / 30_000, 1)));
             }
-        } finally {
-            broker.sendSignal("CONT");
         }
-        assertClockIsSuspended("stopped", 1);
+        sendValues("long_backlog", formatJson(2, 1));
+        try (CommandProcess agent = startCommand(createCommand("long_backlog", "--max-lag=1s"))) {
+            assertThat(agent.waitForOutput("acknowledged " + (rowCount + 1) + "|is late")
+                            .group())
+                    .startsWith("acknowledged");
+        }
+    }
+
+    /** The second run learns of the truncation but cannot end its gap, and the broker then loses that run's commits. */
+    @Test
+    void aTruncationIsRememberedUntilItsGapIsAcknowledged() throws Throwable {
+        createTableAndTopic("forgotten", 1);
+        String[] options = {"--exit-at-end", "--marker=#end", "--on-gap=abandon"};
+        String[] unsentOptions = {"--exit-at-end", "--marker=#other", "--on-error=skip"};
+        sendValues("forgotten", formatJson(0, 1), "#end " + formatTime(1));
+        runCommand(createCommand("forgotten", options)).assertSuccess();
+        broker.crashAndLoseWrites(List.of("forgotten", "__consumer_offsets"), () -> {
+            sendValues("forgotten", formatJson(2, 1));
+            runCommand(createCommand("forgotten", unsentOptions)).assertSuccess();
+        });
+        sendValues("forgotten", formatJson(3, 1));
+        broker.crashAndLoseWrites(
+                List.of("__consumer_offsets"), () -> runCommand(createCommand("forgotten", unsentOptions)));
+        sendValues(
+                "forgotten",
+                "#end " + formatTime(6),
+                "#end " + formatTime(7),
+                formatJson(8, 1),
+                "#end " + formatTime(9));
+
+        runCommand(createCommand("forgotten", options)).assertSuccess();
+
+        assertThat(listStatuses("forgotten").getFirst().abandonedSpans()).containsExactly(GapTest.createSpan(1, 7));
+    }
+
+    /** The agent is killed as soon as the cluster has the row of second 2, and its last commit is lost too. */
+    @Test
+    void theLossOfARowThatWasJustSentIsNoticed() throws Throwable {
+        createTableAndTopic("just_sent", 1);
+        String[] options = {"--marker=#end", "--on-gap=abandon", "--exit-at-end"};
+        sendValues("just_sent", formatJson(0, 1), "#end " + formatTime(1));
+        runCommand(createCommand("just_sent", options)).assertSuccess();
+        broker.crashAndLoseWrites(List.of("just_sent", "__consumer_offsets"), () -> {
+            try (CommandProcess agent = startCommand(createCommand("just_sent", options[0], options[1]))) {
+                agent.waitForOutput("rows read 0");
+                sendValues("just_sent", formatJson(2, 1), "#end " + formatTime(3));
+                readRecordUntil("just_sent", 3);
+            }
+        });
+        sendValues(
+                "just_sent",
+                "#end " + formatTime(6),
+                "#end " + formatTime(7),
+                formatJson(8, 1),
+                "#end " + formatTime(9));
+
+        assertThat(runCommand(createCommand("just_sent", options))
+                        .assertSuccess()
+                        .errors())
+                .contains("Kafka has lost the records");
+        assertThat(readRecordUntil("just_sent", 9)).isEqualTo("1,11,0 1,11,2 1,11,8");
+    }
+
+    /** The row of second 4 is fetched but not sent when it is lost, and the log has outgrown its former end before the next run. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBrokerThatIsRestoredFromACopyLeavesAGap(boolean hasHadLaterEpoch) throws Throwable {
+        String name = "copied_" + hasHadLaterEpoch;
+        createTableAndTopic(name, 1);
+        String[] options = {"--exit-at-end", "--marker=#end", "--on-gap=abandon"};
+        sendValues(name, formatJson(0, 1), "#end " + formatTime(1));
+        runCommand(createCommand(name, options)).assertSuccess();
+        sendValues(name, formatJson(1, 1), "#end " + formatTime(2));
+        broker.restoreCopyAfter(() -> {
+            if (hasHadLaterEpoch) {
+                broker.crashAndRestart();
+            }
+            sendValues(name, formatJson(2, 1), "#end " + formatTime(3), formatJson(4, 1));
+            runCommand(createCommand(name, options)).assertSuccess();
+            // A run without new records must keep the evidence.
+            runCommand(createCommand(name, options)).assertSuccess();
+        });
+        sendValues(name, "#end " + formatTime(6), "#end " + formatTime(7), formatJson(8, 1), "#end " + formatTime(9));
+
+        runCommand(createCommand(name, options)).assertSuccess();
+
+        assertThat(listStatuses(name).getFirst().abandonedSpans()).containsExactly(GapTest.createSpan(3, 7));
+        assertThat(readRecordUntil(name, 9)).isEqualTo("1,11,0 1,11,1 1,11,2 1,11,8");
+    }
+
+    /** The operator answers the refusal by granting the operation and changing the policy at once. */
+    @Test
+    void aCompactionThatWasRefusedWithoutItsPolicyLeavesAGap() throws Exception {
+        String name = "hidden";
+        createTable(name, 1);
+        String[] options = {"--exit-at-end", "--on-gap=abandon"};
+        try (AgentInput.Topic topic = new AgentInput.Topic(broker, name);
+                KafkaProducer<String, String> producer = broker.createProducer(Map.of());
+                Admin admin = broker.createAdmin()) {
+            sendValues(name, formatJson(1, 1));
+            runCommand(createCommand(name, options)).assertSuccess();
+            topic.setCleanupPolicy("compact");
+            producer.send(new ProducerRecord<>(name, 0, "key", formatJson(3, 1)))
+                    .get();
+            while (!topic.lacksRecord(1)) {
+                producer.send(new ProducerRecord<>(name, 0, "key", formatJson(5, 1)))
+                        .get();
+                Thread.sleep(200);
+            }
+            producer.send(new ProducerRecord<>(name, 0, "last", formatJson(8, 1)))
+                    .get();
+            topic.setCleanupPolicy("delete");
+            ResourcePattern resource = new ResourcePattern(ResourceType.TOPIC, name, PatternType.LITERAL);
+            AclBinding permission = new AclBinding(
+                    resource, new AccessControlEntry("User:test", "*", AclOperation.READ, AclPermissionType.ALLOW));
+            admin.createAcls(List.of(permission)).all().get();
+            waitForPolicyAccess(admin, name, false);
+            runCommand(createCommand(name, options)).assertFailure("no record at offset 1");
+            admin.deleteAcls(List.of(permission.toFilter())).all().get();
+            waitForPolicyAccess(admin, name, true);
+            runCommand(createCommand(name, options)).assertSuccess();
+        }
+
+        assertThat(listStatuses(name).getFirst().abandonedSpans())
+                .anyMatch(span -> span.from() <= GapTest.createSpan(3, 4).from()
+                        && span.to() > GapTest.createSpan(3, 4).from());
     }
 
     /** The local state has an epoch that the broker has never had, as after a restore from a snapshot. */
@@ -228,9 +394,17 @@ class KafkaLossTest extends SingleNodeFixture {
                 .contains("Kafka has lost the records");
     }
 
-    private static boolean hasStoredOutage(String table) throws IOException {
-        List<Path> files = listStateFiles(table + ".*.outage-*.json");
-        return !files.isEmpty() && Files.readString(files.getFirst()).contains("true");
+    private static void waitForPolicyAccess(Admin admin, String topic, boolean isPermitted) throws Exception {
+        List<ConfigResource> resources = List.of(new ConfigResource(ConfigResource.Type.TOPIC, topic));
+        while (admin.describeConfigs(resources)
+                        .all()
+                        .toCompletionStage()
+                        .handle((_, error) -> error == null)
+                        .toCompletableFuture()
+                        .get()
+                != isPermitted) {
+            Thread.sleep(20);
+        }
     }
 
     private static List<Path> listStateFiles(String glob) throws IOException {
@@ -239,10 +413,10 @@ class KafkaLossTest extends SingleNodeFixture {
         }
     }
 
-    private static void assertClockIsSuspended(String name, int unreadRowCount) throws Exception {
+    private static void assertClockIsSuspended(String name) throws Exception {
         try (CommandProcess agent = startCommand(createCommand(name, "--max-lag=100ms"))) {
             // Each report of progress takes 2 s.
-            for (int rowCount = unreadRowCount + 1; rowCount <= unreadRowCount + 6; rowCount++) {
+            for (int rowCount = 1; rowCount <= 6; rowCount++) {
                 sendValues(name, formatJson(2, 1));
                 agent.waitForOutput("rows read " + rowCount);
             }
@@ -262,6 +436,11 @@ class KafkaLossTest extends SingleNodeFixture {
                         .errors())
                 .contains("advanced 2 of");
         assertThat(readRecordUntil("quiet", 8)).isEqualTo("2,12,1 1,11,2");
+    }
+
+    private static void sendToBothPartitions(String topic, String... values) throws Exception {
+        broker.sendValues(topic, 0, values);
+        broker.sendValues(topic, 1, values);
     }
 
     private static void createTableAndTopic(String name, int... streams) throws Exception {

@@ -56,7 +56,7 @@ public final class DisorderFilter {
     private long earliestTime = Timestamps.END;
     private long latestTime = Timestamps.BEGINNING;
     private long declaredBoundary = Timestamps.BEGINNING;
-    /** A marker that may have been beyond {@code max_clock_skew} when it arrived. The next marker or ordinary row confirms it or, with an earlier time, discounts it. */
+    /** A marker that may have been beyond {@code max_clock_skew} when it arrived. The next ordinary marker or row confirms it or, with an earlier time, discounts it. */
     private @Nullable RowChunk suspectMarker;
 
     private String boundaryOrigin = "";
@@ -100,13 +100,13 @@ public final class DisorderFilter {
         restoreState(new State(Timestamps.END, storedLatestTime, boundary, Timestamps.END, List.of()), List.of());
     }
 
-    /** Makes a row advance the boundary only at the second {@link #endBatch} after it, for input that merges several backlogs. */
+    /** Makes no row advance the boundary, for input that merges several backlogs. */
     public void deferRows() {
         progress.deferRows();
     }
 
-    public void endBatch() {
-        progress.endBatch();
+    public boolean defersRows() {
+        return progress.defersRows();
     }
 
     /** {@code origin} tells the user of a late row what has set the boundary. */
@@ -154,8 +154,13 @@ public final class DisorderFilter {
         }
     }
 
+    /** Returns whether a row or marker advances no boundary yet, since it may have been ahead of the clock when it arrived. */
+    public boolean hasSuspects() {
+        return suspectMarker != null || progress.hasSuspectRow();
+    }
+
     /** Counts the suspect rows and the suspect marker that nothing has discounted, unless they are after {@code clockTime}. */
-    void acceptSuspects(long clockTime) {
+    public void acceptSuspects(long clockTime) {
         progress.acceptSuspectRows(clockTime);
         acceptSuspectMarker(clockTime);
     }
@@ -167,7 +172,6 @@ public final class DisorderFilter {
     }
 
     private void offerMarker(long time, RowChunk chunk, LongUnaryOperator arrivalTimes) {
-        acceptSuspectMarker(time);
         // Markers alone may have advanced the boundary far beyond the latest row.
         if (chunk.getMarker().equals(OptionalLong.of(time))
                 && !chunk.isUntimedMarker()
@@ -175,6 +179,7 @@ public final class DisorderFilter {
                 && isSuspect(chunk, 0, arrivalTimes)) {
             suspectMarker = chunk;
         } else {
+            acceptSuspectMarker(time);
             applyMarker(time, chunk);
         }
     }

@@ -402,6 +402,7 @@ final class IngestRun implements AutoCloseable {
     private void sendRowsBefore(long boundary, RowFeed feed) {
         progress.requireNoFailure();
         while (sentBoundary < boundary) {
+            progress.retryWrite(feed::storeReadPosition);
             long limit = Math.min(boundary, continuity.findLossEdgeAfter(sentBoundary));
             RowSorter.Release release = heldRows.releaseRows(limit, SEGMENT_BYTES, cutter::findRepetitions);
             SegmentCutter.Step step = cutter.cutStep(release.rows(), release.to());

@@ -70,6 +70,9 @@ public interface RowFeed extends AutoCloseable {
         return null;
     }
 
+    /** Called before rows or a boundary are sent. A feed stores what a later run needs to notice that its source has lost them. */
+    default void storeReadPosition() {}
+
     /** Tells the feed that the cluster has acknowledged all of its rows before {@code boundary}. */
     default void recordAcknowledgement(long boundary) {}
 

@@ -48,10 +48,8 @@ final class RowProgress {
     private long suspectTime = Timestamps.BEGINNING;
     private int suspectRowCount;
 
-    /** Whether a row counts only at the second {@link #endBatch} after it. */
+    /** Whether a row counts only at the end of the input. */
     private boolean defersRows;
-
-    private long deferredTime = Timestamps.BEGINNING;
 
     RowProgress(int senderCount) {
         this.senderCount = senderCount;
@@ -163,9 +161,12 @@ final class RowProgress {
         defersRows = true;
     }
 
-    void endBatch() {
-        confirmedTime = Math.max(confirmedTime, deferredTime);
-        deferredTime = latestTime;
+    boolean defersRows() {
+        return defersRows;
+    }
+
+    boolean hasSuspectRow() {
+        return suspectRowCount > 0;
     }
 
     /** Records that the input has no further row. */

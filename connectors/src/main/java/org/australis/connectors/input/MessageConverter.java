@@ -19,7 +19,6 @@ public final class MessageConverter {
     private final ConversionRules rules;
     private final MarkerConverter markers;
     private @Nullable RecordConverter converter;
-    private boolean isResumed;
 
     private MessageConverter(Input input, ConversionRules rules) {
         this.input = input;
@@ -33,11 +32,6 @@ public final class MessageConverter {
         ConversionRules rules = new ConversionRules(table, layout, streams, new TextExpressions());
         return partition -> new MessageConverter(
                 new Input(Rejection.KAFKA_PREFIX + topic + "-" + partition, topic, (_, _) -> {}), rules);
-    }
-
-    /** Declares that an earlier run has converted the partition's first record, so the next one need not have every key. */
-    public void markResumed() {
-        isResumed = true;
     }
 
     public boolean isMarker(byte[] value) {
@@ -64,9 +58,10 @@ public final class MessageConverter {
                 : current.convertLines(joinValues(values, offsets));
     }
 
+    /** The user does not choose the first record of a partition, so it need not have every key that an expression reads. */
     private RecordConverter createConverter(String firstRecord) {
         List<String> absentKeys = new ArrayList<>();
-        if (isResumed && !isConvertible(firstRecord, absentKeys)) {
+        if (!isConvertible(firstRecord, absentKeys)) {
             // The names include keywords and functions. Only the compiler can tell which of them are keys.
             List<String> names = FieldNames.listReferencedNames(rules.table(), rules.layout()).stream()
                     .distinct()

@@ -61,7 +61,7 @@ public final class RowSorter {
             throw new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,
                     "sorting the input takes more than " + (maxBytes >> 20) + " MiB; raise -Xmx in"
-                            + " AUSTRALIS_JAVA_OPTIONS, or ingest it in time order from standard input");
+                            + " AUSTRALIS_JAVA_OPTIONS, lower --max-disorder, or ingest it in time order from standard input");
         }
         addedRowCount += rows.rowCount();
         rowsEnd = Math.max(rowsEnd, run.rows.times()[rows.rowCount() - 1] + 1);

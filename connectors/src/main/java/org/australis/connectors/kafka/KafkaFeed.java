@@ -16,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -52,6 +53,7 @@ final class KafkaFeed implements RowFeed {
     private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
     private static final long COMMIT_INTERVAL_NANOS = Timestamps.SECOND;
     private static final long TOPIC_CHECK_INTERVAL_NANOS = 5 * Timestamps.SECOND;
+    private static final long SUSPECT_CHECK_INTERVAL_NANOS = Timestamps.SECOND;
 
     /** The clock's {@code boundary} holds from {@code offsets} on. They are empty during and after an outage. */
     private record ClockProbe(long boundary, Map<TopicPartition, Long> offsets) {}
@@ -60,6 +62,9 @@ final class KafkaFeed implements RowFeed {
     private final boolean keepsIncompleteBlock;
     private final IntFunction<MessageConverter> converters;
     private final Supplier<DisorderFilter> filters;
+    /** That of {@code max_clock_skew}. */
+    private final LongSupplier clock;
+
     private final TopicEvidence evidence;
     private final TopicConsumer consumer;
     private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
@@ -82,6 +87,9 @@ final class KafkaFeed implements RowFeed {
     private Uuid topicId = Uuid.ZERO_UUID;
 
     private CleanupPolicy cleanupPolicy = CleanupPolicy.UNANSWERED;
+    /** The error with which the run ends once it has committed what it knows of a compaction. */
+    private @Nullable AustralisException compactionError;
+
     private boolean needsCommit;
     private @Nullable CompletableFuture<ClockProbe> clockProbe;
     private long requestNanos = System.nanoTime();
@@ -99,7 +107,9 @@ final class KafkaFeed implements RowFeed {
             boolean keepsIncompleteBlock,
             IntFunction<MessageConverter> converters,
             Supplier<DisorderFilter> filters,
+            LongSupplier clock,
             TopicEvidence evidence) {
+        this.clock = clock;
         this.evidence = evidence;
         this.input = input;
         this.keepsIncompleteBlock = keepsIncompleteBlock;
@@ -123,10 +133,8 @@ final class KafkaFeed implements RowFeed {
             }
             needsCommit = false;
         }
-        if (cleanupPolicy == CleanupPolicy.COMPACT) {
-            throw AustralisException.invalid("Kafka topic '" + input.topic()
-                    + "' is compacted, which deletes unread rows without a trace; set its cleanup.policy to delete."
-                    + " The next run leaves a gap where records are gone");
+        if (compactionError != null) {
+            throw compactionError;
         }
         if (readers.isEmpty()) {
             int partitionCount = consumer.fetchPartitionCount();
@@ -146,16 +154,18 @@ final class KafkaFeed implements RowFeed {
             } catch (AustralisException exception) {
                 // The next run detects a truncation from the end of the fetched records.
                 if (exception.getCause() instanceof LogTruncationException) {
-                    storeFetchEnds();
                     boolean _ = consumer.tryCommitOffsets(collectOffsets());
                 }
                 throw exception;
             }
         }
-        if (cleanupPolicy == CleanupPolicy.COMPACT) {
-            // The next call fails once that is committed.
-            evidence.recordCompaction(topicId);
-            readers.values().forEach(reader -> reader.cursor.recordCompaction());
+        if (compactionError != null) {
+            // The next call fails once that is committed. In a topic with transactions, a skipped offset is no
+            // evidence.
+            if (cleanupPolicy == CleanupPolicy.COMPACT || !probe.hasTransactionalProducer(readers.keySet())) {
+                evidence.recordCompaction(topicId);
+                readers.values().forEach(reader -> reader.cursor.recordCompaction());
+            }
             needsCommit = true;
             return Batch.EMPTY;
         }
@@ -166,6 +176,9 @@ final class KafkaFeed implements RowFeed {
             needsCommit = true;
             return rows;
         }
+        readers.values().stream()
+                .filter(PartitionReader::hasEnded)
+                .forEach(reader -> reader.cursor.acceptSuspects(clock.getAsLong()));
         boolean hasEnded = hasEnded();
         readers.values().stream()
                 .filter(reader -> hasEnded || keepsIncompleteBlock || !reader.hasEnded())
@@ -234,7 +247,7 @@ final class KafkaFeed implements RowFeed {
     @Override
     public boolean hasEnded() {
         return !readers.isEmpty()
-                && cleanupPolicy != CleanupPolicy.COMPACT
+                && compactionError == null
                 && readers.values().stream()
                         .allMatch(reader -> reader.hasEnded() || (keepsIncompleteBlock && isFarAhead(reader)));
     }
@@ -253,15 +266,28 @@ final class KafkaFeed implements RowFeed {
             needsCommit |= !consumer.tryCommitOffsets(collectOffsets());
         } else if (System.nanoTime() - commitNanos >= COMMIT_INTERVAL_NANOS) {
             commitNanos = System.nanoTime();
-            evidence.storeOutage(topicId, findRemainingOutage() > 0);
-            storeFetchEnds();
+
             consumer.commitInBackground(collectOffsets());
         }
     }
 
     @Override
+    public void storeReadPosition() {
+        Map<Integer, PartitionCheckpoint.LogEnd> ends = new HashMap<>();
+        Set<Integer> openPartitions = new HashSet<>();
+        readers.forEach((partition, reader) -> {
+            Optional.ofNullable(reader.cursor.getFetchEnd()).ifPresent(end -> ends.put(partition.partition(), end));
+            if (reader.cursor.mayHaveOpenTruncation(acknowledgedBoundary)) {
+                openPartitions.add(partition.partition());
+            }
+        });
+        if (!readers.isEmpty()) {
+            evidence.storeEnds(topicId, ends, openPartitions);
+        }
+    }
+
+    @Override
     public void finishInput() {
-        storeFetchEnds();
         consumer.commitOffsets(collectOffsets());
         if (keepsIncompleteBlock
                 && readers.values().stream().anyMatch(reader -> reader.cursor.getLatestTime() >= boundary)) {
@@ -328,7 +354,7 @@ final class KafkaFeed implements RowFeed {
         if (checkpoints.isEmpty()) {
             return;
         }
-        // The group must have a truncation before the local evidence of it is replaced.
+        // A run on another machine learns of a truncation only from the group.
         needsCommit = true;
         requestedBoundary = boundary;
         boolean hasCompactedHistory = readers.isEmpty() && evidence.wasCompacted(topicId);
@@ -344,7 +370,7 @@ final class KafkaFeed implements RowFeed {
         boolean hasPosition = !readers.isEmpty()
                 || checkpoints.values().stream().anyMatch(start -> start.acknowledgedTime() != Timestamps.BEGINNING);
         checkpoints.forEach((partition, start) -> {
-            if (hasPosition && start.equals(PartitionCheckpoint.createAt(0))) {
+            if (hasPosition && start.isInitial()) {
                 addedPartitions.add(partition);
             }
             PartitionCursor cursor = new PartitionCursor(filters.get(), start);
@@ -355,43 +381,49 @@ final class KafkaFeed implements RowFeed {
         });
     }
 
-    /** Kafka may have been down for as long as no agent has read it, unless each partition still has the leader of its last record. The suspension of the earlier run continues too. */
-    private void recordDowntime() throws InterruptedException {
+    /** Kafka may have been down for as long as no agent has asked it. The suspension of the earlier run continues too. */
+    private void recordDowntime() {
         if (input.boundaries().maxLagNanos() == null) {
             return;
         }
-        boolean hasSeenOutage = evidence.readOutage(topicId);
-        Map<TopicPartition, Integer> epochs = probe.probeLeaderEpochs(readers.keySet());
         long clockBoundary = input.boundaries().computeClockBoundary();
-        readers.forEach((partition, reader) -> {
+        long clockTime = Timestamps.fromInstant(Instant.now());
+        for (PartitionReader reader : readers.values()) {
             PartitionCheckpoint start = reader.cursor.getStart();
-            boolean hasSameLeader =
-                    start.fetchEnd() != null && start.fetchEnd().leaderEpoch() == epochs.getOrDefault(partition, -1);
-            if (start.reconnectEnd() != Timestamps.BEGINNING) {
-                outages.recordOutage(start.reconnectEnd() - Timestamps.fromInstant(Instant.now()), System.nanoTime());
-            }
             long lastBoundary = start.findLatestBoundary();
-            if (lastBoundary != Timestamps.BEGINNING && (hasSeenOutage || !hasSameLeader)) {
-                outages.recordOutage(clockBoundary - Math.clamp(lastBoundary, 0, clockBoundary), System.nanoTime());
-            }
-        });
+            long boundaryAgeNanos = lastBoundary == Timestamps.BEGINNING
+                    ? 0
+                    : clockBoundary - Math.clamp(lastBoundary, 0, clockBoundary);
+            outages.recordOutage(start.availability().computeOutage(clockTime, boundaryAgeNanos), System.nanoTime());
+        }
     }
 
     private void fetchRecords(long timeoutNanos) throws InterruptedException {
-        readers.forEach((partition, reader) -> consumer.setPaused(partition, reader.hasEnded() || isFarAhead(reader)));
+        readers.forEach((partition, reader) -> {
+            reader.beginScanIfNeeded();
+            consumer.setPaused(partition, reader.hasEnded() || isFarAhead(reader) || reader.awaitsClockBoundary());
+        });
         ConsumerRecords<byte[], byte[]> records = consumer.pollRecords(timeoutNanos);
+        readers.forEach((partition, reader) -> reader.requireNoReplacedRecord(records.records(partition)));
         if (cleanupPolicy == CleanupPolicy.HIDDEN) {
-            readers.forEach((partition, reader) -> reader.requireNoCompactedOffset(records.records(partition)));
+            try {
+                readers.forEach((partition, reader) -> reader.requireNoCompactedOffset(records.records(partition)));
+            } catch (AustralisException exception) {
+                compactionError = exception;
+                return;
+            }
         }
         records.nextOffsets()
-                .forEach((partition, next) ->
-                        Objects.requireNonNull(readers.get(partition)).cursor.recordFetch(next));
-        readers.forEach((partition, reader) -> {
-            reader.submitRecords(records.records(partition));
-            reader.submitPosition(consumer.findPosition(partition));
-        });
+                .forEach((partition, next) -> Objects.requireNonNull(readers.get(partition))
+                        .cursor
+                        .recordFetch(next, records.records(partition)));
+        readers.forEach(
+                (partition, reader) -> reader.submitFetch(records.records(partition), consumer.findPosition(partition))
+                        .ifPresent(offset -> consumer.seekToOffset(partition, offset)));
         followClock();
-        if (!input.exitsAtEnd() && System.nanoTime() - topicCheckNanos >= TOPIC_CHECK_INTERVAL_NANOS) {
+        boolean needsArrivalBound = readers.values().stream().anyMatch(reader -> reader.cursor.needsArrivalBound());
+        long intervalNanos = needsArrivalBound ? SUSPECT_CHECK_INTERVAL_NANOS : TOPIC_CHECK_INTERVAL_NANOS;
+        if (!input.exitsAtEnd() && System.nanoTime() - topicCheckNanos >= intervalNanos) {
             checkTopic();
             boundaryAtTopicCheck = boundary;
             topicCheckNanos = System.nanoTime();
@@ -441,9 +473,13 @@ final class KafkaFeed implements RowFeed {
     }
 
     private void checkTopic() throws InterruptedException {
-        if (probe.probeHighWatermarks(readers.keySet()).isEmpty()) {
+        long clockTime = clock.getAsLong();
+        Map<TopicPartition, Long> endOffsets = probe.probeHighWatermarks(readers.keySet());
+        if (endOffsets.isEmpty()) {
             return;
         }
+        endOffsets.forEach((partition, offset) ->
+                needsCommit |= Objects.requireNonNull(readers.get(partition)).offerArrivalBound(offset, clockTime));
         boolean _ = tryUpdateCleanupPolicy(TopicProbe.TIMEOUT);
         List<String> slowest = readers.entrySet().stream()
                 .filter(entry -> entry.getValue().cursor.getBoundary() <= boundary)
@@ -466,32 +502,26 @@ final class KafkaFeed implements RowFeed {
     private boolean tryUpdateCleanupPolicy(Duration timeout) throws InterruptedException {
         CleanupPolicy policy = probe.probeCleanupPolicy(timeout);
         cleanupPolicy = policy == CleanupPolicy.UNANSWERED ? cleanupPolicy : policy;
+        if (policy == CleanupPolicy.COMPACT) {
+            compactionError = AustralisException.invalid("Kafka topic '" + input.topic()
+                    + "' is compacted, which deletes unread rows without a trace; set its cleanup.policy to delete."
+                    + " The next run leaves a gap where records are gone");
+        }
         return policy != CleanupPolicy.UNANSWERED;
     }
 
-    private long findRemainingOutage() {
-        return input.boundaries().maxLagNanos() == null ? 0 : outages.findRemainingOutage(System.nanoTime());
-    }
-
-    private void storeFetchEnds() {
-        Map<Integer, PartitionCheckpoint.LogEnd> ends = new HashMap<>();
-        readers.forEach((partition, reader) -> Optional.ofNullable(reader.cursor.getFetchEnd())
-                .ifPresent(end -> ends.put(partition.partition(), end)));
-        if (!readers.isEmpty() && !needsCommit) {
-            evidence.storeEnds(topicId, ends);
-        }
-    }
-
+    /** It also stores the fetched ends, since the commit may fail or be lost with the records. */
     private Map<TopicPartition, OffsetAndMetadata> collectOffsets() {
-        long outageNanos = findRemainingOutage();
-        long reconnectEnd =
-                outageNanos > 0 ? Timestamps.fromInstant(Instant.now()) + outageNanos : Timestamps.BEGINNING;
+        Availability availability = input.boundaries().maxLagNanos() == null
+                ? Availability.UNKNOWN
+                : outages.getAvailability(Timestamps.fromInstant(Instant.now()), System.nanoTime());
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         readers.forEach((partition, reader) -> offsets.put(
                 partition,
                 reader.cursor
-                        .createCheckpoint(acknowledgedBoundary, reconnectEnd)
+                        .createCheckpoint(acknowledgedBoundary, availability)
                         .encodeOffset(topicId)));
+        storeReadPosition();
         return offsets;
     }
 }

@@ -38,6 +38,7 @@ public record KafkaInput(
                 exitsAtEnd && !declaresEnd && layout.marker() != null,
                 MessageConverter.createFactory(topic, table, layout, streams),
                 () -> createFilter(table, layout, chunkFilter),
+                chunkFilter::readClock,
                 new TopicEvidence(state));
     }
 

@@ -50,6 +50,13 @@ final class OutageTracker {
         return nowNanos - suspensionEndNanos >= 0;
     }
 
+    /** Returns what a later run needs to continue. {@code clockTime} is the time at {@code nowNanos}. */
+    synchronized Availability getAvailability(long clockTime, long nowNanos) {
+        long outageNanos = findRemainingOutage(nowNanos);
+        return new Availability(
+                clockTime - (nowNanos - answerNanos), outageNanos > 0 ? clockTime + outageNanos : Timestamps.BEGINNING);
+    }
+
     /** Returns the duration for {@link #recordOutage} with which another tracker continues the suspension, or 0. An interruption counts as if it ended now. */
     synchronized long findRemainingOutage(long nowNanos) {
         long gapNanos = isInterrupted(nowNanos) ? Math.min(nowNanos - answerNanos, MAX_RECONNECT_NANOS) : 0;

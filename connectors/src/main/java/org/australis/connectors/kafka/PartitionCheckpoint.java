@@ -1,5 +1,6 @@
 package org.australis.connectors.kafka;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param clockBoundaries those of {@code --max-lag} on which an unacknowledged segment may depend, in offset order
  * @param originOffset the offset from which the group has read the partition without a gap. After a truncation before {@code position} it is any greater number.
  * @param fetchEnd the furthest that the group has fetched, or null if that is unknown
- * @param reconnectEnd the time until which producers may reconnect after an outage of Kafka, or BEGINNING
  */
 record PartitionCheckpoint(
         Position position,
@@ -31,15 +31,17 @@ record PartitionCheckpoint(
         List<FutureRange> futureRanges,
         long originOffset,
         @Nullable LogEnd fetchEnd,
-        long reconnectEnd,
+        Availability availability,
+        ArrivalBounds arrivals,
         PartitionLosses losses) {
     private static final String FORMAT_NAME = "australis/";
 
-    /** Version 1 has no clock boundaries, version 2 no origin, and version 3 none of the later components. */
-    private static final String FORMAT = FORMAT_NAME + "4";
+    /** Version 1 has no clock boundaries, version 2 no origin, version 3 none of the later components, and version 4 neither an answer time nor arrival bounds. */
+    private static final String FORMAT = FORMAT_NAME + "5";
 
     private static final Pattern METADATA = Pattern.compile("(?<state>" + FORMAT_NAME
-            + "[1234]( -?\\d+){4}( \\d+ -?\\d+)*(;\\d+ \\d+ -?\\d+)*(@\\d+(@\\d+@\\d+)?)?)(!(?<reconnectEnd>\\d+))?(?<losses>"
+            + "[1-5]( -?\\d+){4}( \\d+ -?\\d+)*(;\\d+ \\d+ -?\\d+)*(@\\d+(@\\d+@\\d+)?)?)(!(?<reconnectEnd>\\d+))?(\\^(?<answerTime>\\d+))?(?<arrivals>"
+            + ArrivalBounds.PATTERN + ")(?<losses>"
             + PartitionLosses.PATTERN + ")");
     private static final Pattern TOPIC_ID_SUFFIX = Pattern.compile("#([-\\w]{22})$");
 
@@ -52,8 +54,13 @@ record PartitionCheckpoint(
     /** An offset, and the state of the disorder filter before the record that has it. */
     record Position(long offset, long latestTime, long boundary) {}
 
-    /** The offset after a batch of records, and the leader epoch of that batch. */
-    record LogEnd(long offset, int leaderEpoch) {
+    /** The offset after a batch of records, and the leader epoch of that batch. Only the state of a machine has {@code lastRecord}. */
+    record LogEnd(
+            long offset,
+            int leaderEpoch,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            RecordFingerprint lastRecord) {
         boolean isAfter(@Nullable LogEnd other) {
             return other == null
                     || leaderEpoch > other.leaderEpoch
@@ -74,7 +81,7 @@ record PartitionCheckpoint(
     PartitionCheckpoint truncateAt(long offset) {
         if (offset <= position.offset()) {
             return createAt(offset, Math.max(originOffset, readOffset) + 1)
-                    .withLosses(PartitionLosses.NONE.withCompactedEnd(losses.compactedEnd()));
+                    .withEvidence(null, availability, PartitionLosses.NONE.withCompactedEnd(losses.compactedEnd()));
         }
         return new PartitionCheckpoint(
                 position,
@@ -90,7 +97,8 @@ record PartitionCheckpoint(
                         .toList(),
                 originOffset,
                 null,
-                reconnectEnd,
+                availability,
+                arrivals,
                 losses.addTruncation(offset));
     }
 
@@ -105,11 +113,26 @@ record PartitionCheckpoint(
                 List.of(),
                 offset,
                 fetchEnd != null && fetchEnd.offset() > offset ? fetchEnd : null,
-                reconnectEnd,
+                availability,
+                arrivals,
                 losses.removePassed(offset, offset));
     }
 
+    /** Returns whether no run has read the partition. */
+    boolean isInitial() {
+        return withEvidence(fetchEnd, Availability.UNKNOWN, losses).equals(createAt(0));
+    }
+
     PartitionCheckpoint withLosses(PartitionLosses newLosses) {
+        return withEvidence(fetchEnd, availability, newLosses);
+    }
+
+    PartitionCheckpoint withFetchEnd(LogEnd end) {
+        return withEvidence(end, availability, losses);
+    }
+
+    private PartitionCheckpoint withEvidence(
+            @Nullable LogEnd newEnd, Availability newAvailability, PartitionLosses newLosses) {
         return new PartitionCheckpoint(
                 position,
                 readOffset,
@@ -117,8 +140,9 @@ record PartitionCheckpoint(
                 clockBoundaries,
                 futureRanges,
                 originOffset,
-                fetchEnd,
-                reconnectEnd,
+                newEnd,
+                newAvailability,
+                arrivals,
                 newLosses);
     }
 
@@ -131,7 +155,8 @@ record PartitionCheckpoint(
                 List.of(),
                 originOffset,
                 null,
-                Timestamps.BEGINNING,
+                Availability.UNKNOWN,
+                ArrivalBounds.NONE,
                 PartitionLosses.NONE);
     }
 
@@ -179,11 +204,10 @@ record PartitionCheckpoint(
                 futureRanges,
                 stateAndOrigin.length > 1 ? Long.parseLong(stateAndOrigin[1]) : 0,
                 stateAndOrigin.length > 2
-                        ? new LogEnd(Long.parseLong(stateAndOrigin[2]), Integer.parseInt(stateAndOrigin[3]))
+                        ? new LogEnd(Long.parseLong(stateAndOrigin[2]), Integer.parseInt(stateAndOrigin[3]), null)
                         : null,
-                matcher.group("reconnectEnd") == null
-                        ? Timestamps.BEGINNING
-                        : Long.parseLong(matcher.group("reconnectEnd")),
+                new Availability(parseTime(matcher.group("answerTime")), parseTime(matcher.group("reconnectEnd"))),
+                ArrivalBounds.decodeBounds(matcher.group("arrivals")),
                 PartitionLosses.decodeLosses(matcher.group("losses")));
     }
 
@@ -201,8 +225,16 @@ record PartitionCheckpoint(
                                 .collect(Collectors.joining())
                         + "@" + originOffset
                         + (fetchEnd == null ? "" : "@" + fetchEnd.offset() + "@" + fetchEnd.leaderEpoch())
-                        + (reconnectEnd == Timestamps.BEGINNING ? "" : "!" + reconnectEnd)
-                        + losses.encodeLosses()
+                        + formatTime("!", availability.reconnectEnd()) + formatTime("^", availability.answerTime())
+                        + arrivals.encodeBounds() + losses.encodeLosses()
                         + (topicId.equals(Uuid.ZERO_UUID) ? "" : "#" + topicId));
+    }
+
+    private static String formatTime(String prefix, long time) {
+        return time == Timestamps.BEGINNING ? "" : prefix + time;
+    }
+
+    private static long parseTime(@Nullable String text) {
+        return text == null ? Timestamps.BEGINNING : Long.parseLong(text);
     }
 }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.australis.connectors.ingest.DisorderFilter;
 import org.australis.connectors.input.Rejection;
@@ -24,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * partitions interleave, and a restarted ingest builds the same rows for each span.
  */
 final class PartitionCursor {
-    /** The offsets of one batch of {@link DisorderFilter#endBatch}. No chunk may span two, so that a replay rejects the same rows. */
-    static final long BATCH_OFFSET_COUNT = 50_000;
 
     private static final String RESTORED_ORIGIN = "an earlier run";
 
@@ -41,16 +40,23 @@ final class PartitionCursor {
     private final Deque<ClockBoundary> appliedClockBoundaries = new ArrayDeque<>();
 
     private final Deque<ClockBoundary> pendingClockBoundaries;
+    /** Those of a {@link BacklogScan}. They reject no row, so no checkpoint has them. */
+    private final Deque<ClockBoundary> scannedBoundaries = new ArrayDeque<>();
+
     private final FutureRecords futureRecords;
     private boolean hasNewFutureRecord;
     private boolean hasRejectedSinceClockBoundary;
     private PartitionLosses losses;
+    private ArrivalBounds arrivals;
     /** The offsets at the first loss whose gap is not acknowledged, and at the last loss. */
     private long firstLossOffset = Long.MAX_VALUE;
 
     private long lastLossOffset = -1;
     private Position acknowledgedPosition;
     private long offset;
+    /** The offset at which the boundary has last advanced, or a clock boundary has applied. */
+    private long boundaryOffset;
+
     private PartitionCheckpoint.@Nullable LogEnd fetchEnd;
 
     PartitionCursor(DisorderFilter filter, PartitionCheckpoint start) {
@@ -60,8 +66,10 @@ final class PartitionCursor {
         futureRecords = new FutureRecords(start.futureRanges());
         fetchEnd = start.fetchEnd();
         losses = start.losses();
+        arrivals = start.arrivals();
         acknowledgedPosition = start.position();
         offset = acknowledgedPosition.offset();
+        boundaryOffset = offset;
         filter.restoreTimes(acknowledgedPosition.latestTime(), acknowledgedPosition.boundary());
     }
 
@@ -70,9 +78,21 @@ final class PartitionCursor {
         return start.readOffset();
     }
 
-    /** Returns whether an earlier run has read rows before the first offset of this one. */
-    boolean isResumed() {
-        return start.position().latestTime() != Timestamps.BEGINNING;
+    /** Returns whether rows or a marker are suspect, and the last arrival bound has not ended that. */
+    boolean needsArrivalBound() {
+        return filter.hasSuspects() && arrivals.getLastOffset() < offset;
+    }
+
+    /** Returns whether it takes {@code bound}, which only suspects need. The caller must then commit a checkpoint before it reads on. */
+    boolean offerArrivalBound(ArrivalBounds.Bound bound) {
+        ArrivalBounds earlier = arrivals;
+        arrivals = filter.hasSuspects() && earlier.getLastOffset() <= offset ? earlier.addBound(bound) : earlier;
+        return !arrivals.equals(earlier);
+    }
+
+    /** Call it at the end of the input, when no earlier row can follow. */
+    void acceptSuspects(long clockTime) {
+        filter.acceptSuspects(clockTime);
     }
 
     /** Returns the time from which this run has every row of the partition, or END while that is unknown. */
@@ -94,11 +114,13 @@ final class PartitionCursor {
         return offset;
     }
 
-    /** Records the position of the consumer after a fetch. */
-    void recordFetch(OffsetAndMetadata next) {
+    /** Records the position of the consumer after a fetch of {@code records}. */
+    void recordFetch(OffsetAndMetadata next, List<ConsumerRecord<byte[], byte[]>> records) {
         if (next.leaderEpoch().isPresent() && (fetchEnd == null || next.offset() > fetchEnd.offset())) {
             fetchEnd = new PartitionCheckpoint.LogEnd(
-                    next.offset(), next.leaderEpoch().get());
+                    next.offset(),
+                    next.leaderEpoch().get(),
+                    RecordFingerprint.addRecords(fetchEnd == null ? null : fetchEnd.lastRecord(), records));
         }
     }
 
@@ -109,6 +131,21 @@ final class PartitionCursor {
     /** Records that Kafka may delete any of the later records, until the topic is no longer compacted. */
     void recordCompaction() {
         losses = losses.withCompactedEnd(PartitionLosses.UNKNOWN_END);
+    }
+
+    /** Returns whether a truncation may still lack its gap in the cluster. Call it after {@link #createCheckpoint}. */
+    boolean mayHaveOpenTruncation(long acknowledgedBoundary) {
+        return Math.max(acknowledgedBoundary, start.acknowledgedTime()) == Timestamps.BEGINNING
+                || !losses.truncationOffsets().isEmpty();
+    }
+
+    /** Returns the number of offsets since the last advance of the boundary, or 0 if rows advance it. */
+    long countUnboundedOffsets() {
+        return filter.defersRows() ? offset - boundaryOffset : 0;
+    }
+
+    void addScannedBoundaries(List<ClockBoundary> boundaries) {
+        scannedBoundaries.addAll(boundaries);
     }
 
     /** Returns whether a truncation lies ahead. */
@@ -158,6 +195,7 @@ final class PartitionCursor {
         hasRejectedSinceClockBoundary = false;
         appliedClockBoundaries.add(pendingClockBoundaries.removeFirst());
         filter.advanceClockBoundary(appliedClockBoundaries.getLast().time());
+        boundaryOffset = offset;
     }
 
     /** Returns the unacknowledged rows of the chunk that ends before {@code nextOffset}. {@code recordTimes} maps its offsets to their timestamps. */
@@ -165,14 +203,12 @@ final class PartitionCursor {
         if (offset >= start.readOffset()) {
             filter.advanceBoundary(start.acknowledgedTime(), RESTORED_ORIGIN);
         }
-        long endedBatchCount = Math.ceilDiv(nextOffset, BATCH_OFFSET_COUNT) - Math.ceilDiv(offset, BATCH_OFFSET_COUNT);
-        for (int index = 0; index < Math.min(endedBatchCount, 2); index++) {
-            filter.endBatch();
-        }
+        long previousBoundary = getBoundary();
         Set<Long> rejectedOffsets = new HashSet<>();
         Batch rows = filter.filterRows(
                 offset < start.readOffset() ? futureRecords.rejectEarlierRecords(chunk) : chunk,
-                recordOffset -> findArrivalTime(recordTimes.applyAsLong(recordOffset)),
+                recordOffset -> Math.max(
+                        findArrivalTime(recordTimes.applyAsLong(recordOffset)), arrivals.findTime(recordOffset)),
                 rejections.andThen(rejection -> rejectedOffsets.add(rejection.line())));
         if (chunk.isLoss()) {
             filter.endLoss();
@@ -184,10 +220,14 @@ final class PartitionCursor {
                 chunk, rejectedOffsets, Math.max(filter.getLatestTime(), filter.getBoundary()));
         if (nextOffset > offset) {
             offset = nextOffset;
+            while (!scannedBoundaries.isEmpty() && scannedBoundaries.getFirst().offset() <= offset) {
+                filter.advanceBoundary(scannedBoundaries.removeFirst().time(), "--max-lag");
+            }
             Position position = new Position(offset, filter.getLatestTime(), filter.getBoundary());
             unacknowledgedPositions.add(position);
             leadingPositions.add(position);
         }
+        boundaryOffset = getBoundary() > previousBoundary ? offset : boundaryOffset;
         return rows.slice(start.acknowledgedTime(), Timestamps.END);
     }
 
@@ -201,7 +241,7 @@ final class PartitionCursor {
                 : offset - leadingPositions.getFirst().offset();
     }
 
-    PartitionCheckpoint createCheckpoint(long acknowledgedBoundary, long reconnectEnd) {
+    PartitionCheckpoint createCheckpoint(long acknowledgedBoundary, Availability availability) {
         long time = Math.max(acknowledgedBoundary, start.acknowledgedTime());
         // A restart must meet each loss again until its gap is acknowledged.
         boolean hasOpenLoss = listLostSpans().stream().anyMatch(span -> span.to() > time);
@@ -212,6 +252,7 @@ final class PartitionCursor {
             acknowledgedPosition = unacknowledgedPositions.removeFirst();
         }
         losses = hasOpenLoss ? losses : losses.removePassed(lastLossOffset, acknowledgedPosition.offset());
+        arrivals = arrivals.removePassed(acknowledgedPosition.offset());
         appliedClockBoundaries.removeIf(boundary -> boundary.time() <= time);
         return new PartitionCheckpoint(
                 acknowledgedPosition,
@@ -222,7 +263,8 @@ final class PartitionCursor {
                 futureRecords.trimRanges(acknowledgedPosition.offset()),
                 start.originOffset(),
                 fetchEnd,
-                reconnectEnd,
+                availability,
+                arrivals,
                 losses);
     }
 

@@ -5,13 +5,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.australis.connectors.input.MessageConverter;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
@@ -19,9 +22,13 @@ import org.australis.connectors.kafka.PartitionCheckpoint.ClockBoundary;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts the fetched records of one partition into chunks, and converts them in the background. */
 final class PartitionReader {
+    /** The offsets that are read without an advance of the boundary before the reader waits for the clock, and again before it scans ahead. */
+    static final long MAX_UNBOUNDED_OFFSET_COUNT = 100_000;
+
     private static final byte[] TOMBSTONE = {};
 
     final PartitionCursor cursor;
@@ -39,6 +46,13 @@ final class PartitionReader {
     private final Deque<Long> truncationOffsets;
 
     private final long compactedEnd;
+
+    /** Not null while the fetched records are only scanned. */
+    private @Nullable BacklogScan scan;
+    /** Like {@link #recordsEndOffset}, within {@link #scan}. */
+    private long scannedRecordsEndOffset;
+    /** The end offset of the last scan. */
+    private long scanEndOffset;
 
     /** The records of a partition before {@code nextOffset}, after which a clock boundary may hold. */
     record PendingChunk(
@@ -67,13 +81,59 @@ final class PartitionReader {
         clockBoundaries = new ArrayDeque<>(cursor.listPendingClockBoundaries());
         truncationOffsets = new ArrayDeque<>(cursor.getStart().losses().truncationOffsets());
         compactedEnd = cursor.getStart().losses().compactedEnd();
-        if (cursor.isResumed()) {
-            converter.markResumed();
-        }
     }
 
     boolean hasEnded() {
         return cursor.getOffset() >= endOffset && !cursor.awaitsLoss();
+    }
+
+    /** Returns whether further records would only be held, since no boundary of the clock is in sight. */
+    boolean awaitsClockBoundary() {
+        return clockBoundaries.isEmpty() && hasLongBacklogBefore(endOffset);
+    }
+
+    /** Begins a {@link BacklogScan} if the next boundary of the clock is far ahead. That boundary must be committed. */
+    void beginScanIfNeeded() {
+        ClockBoundary next = clockBoundaries.peekFirst();
+        if (next != null && hasLongBacklogBefore(Math.min(next.offset(), endOffset))) {
+            scanEndOffset = Math.min(next.offset(), endOffset);
+            scannedRecordsEndOffset = recordsEndOffset;
+            scan = new BacklogScan(cursor.getBoundary(), new ClockBoundary(scanEndOffset, next.time()));
+        }
+    }
+
+    /** Takes the result of a fetch, after which the consumer has {@code position}. Returns the offset to seek to, if any. */
+    OptionalLong submitFetch(List<ConsumerRecord<byte[], byte[]>> records, long position) {
+        BacklogScan currentScan = scan;
+        if (currentScan == null) {
+            submitRecords(records);
+            submitPosition(position);
+            return OptionalLong.empty();
+        }
+        scanRecords(currentScan, records);
+        if (position < scanEndOffset) {
+            return OptionalLong.empty();
+        }
+        cursor.addScannedBoundaries(currentScan.computeBoundaries(truncationOffsets.stream()
+                .filter(offset -> offset <= scanEndOffset)
+                .reduce(compactedEnd, Math::max)));
+        scan = null;
+        return OptionalLong.of(submittedOffset);
+    }
+
+    /** Throws if {@code records} have replaced some that were fetched before. The consumer notices that only for those before its position. */
+    void requireNoReplacedRecord(List<ConsumerRecord<byte[], byte[]>> records) {
+        PartitionCheckpoint.LogEnd fetchEnd = cursor.getFetchEnd();
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            if (fetchEnd == null || record.offset() >= fetchEnd.offset()) {
+                return;
+            } else if (record.leaderEpoch().orElse(-1) > fetchEnd.leaderEpoch()) {
+                throw new AustralisException(
+                        AustralisException.Code.NOT_FOUND,
+                        TopicConsumer.describeLoss(
+                                Map.of(new TopicPartition(record.topic(), record.partition()), record.offset())));
+            }
+        }
     }
 
     /**
@@ -81,7 +141,7 @@ final class PartitionReader {
      * Transactions skip offsets too, but a compacted topic accepts no record without a key.
      */
     void requireNoCompactedOffset(List<ConsumerRecord<byte[], byte[]>> records) {
-        long expectedOffset = recordsEndOffset;
+        long expectedOffset = scan == null ? recordsEndOffset : scannedRecordsEndOffset;
         for (ConsumerRecord<byte[], byte[]> record : records) {
             if (record.offset() > expectedOffset && record.key() != null && expectedOffset < endOffset) {
                 throw AustralisException.invalid(
@@ -104,11 +164,7 @@ final class PartitionReader {
             }
             byte[] value = Objects.requireNonNullElse(record.value(), TOMBSTONE);
             boolean isMarker = converter.isMarker(value);
-            boolean beginsBatch = !offsets.isEmpty()
-                    && offsets.topLong() / PartitionCursor.BATCH_OFFSET_COUNT
-                            < record.offset() / PartitionCursor.BATCH_OFFSET_COUNT;
             if (isMarker
-                    || beginsBatch
                     || isClockBoundaryDue(record.offset())
                     || hasLossBetween(offsets.isEmpty() ? submittedOffset : offsets.topLong() + 1, record.offset())
                     || (submittedOffset < cursor.getReplayEnd() && record.offset() >= cursor.getReplayEnd())) {
@@ -133,6 +189,12 @@ final class PartitionReader {
         return cursor.tryAddClockBoundary(boundary) && clockBoundaries.add(boundary);
     }
 
+    /** Like {@link #offerClockBoundary}, for the knowledge that the records from {@code offset} on arrive after {@code time}. */
+    boolean offerArrivalBound(long offset, long time) {
+        return cursor.offerArrivalBound(
+                new ArrivalBounds.Bound(Math.max(offset, Math.max(submittedOffset, cursor.getReplayEnd())), time));
+    }
+
     /** Passes the offsets before {@code position} that have no record, such as those of aborted transactions. */
     void submitPosition(long position) {
         long nextOffset = Math.max(submittedOffset, Math.min(position, endOffset));
@@ -153,6 +215,33 @@ final class PartitionReader {
         }
         if (hasLoss) {
             submitChunk(RowChunk.createLoss(List.of()), false);
+        }
+    }
+
+    private boolean hasLongBacklogBefore(long offset) {
+        return submittedOffset >= scanEndOffset
+                && cursor.countUnboundedOffsets() > MAX_UNBOUNDED_OFFSET_COUNT
+                && offset - submittedOffset > MAX_UNBOUNDED_OFFSET_COUNT;
+    }
+
+    /** The empty chunk makes the feed wait for the conversion. */
+    private void scanRecords(BacklogScan target, List<ConsumerRecord<byte[], byte[]>> records) {
+        List<ConsumerRecord<byte[], byte[]>> rowRecords = records.stream()
+                .filter(record -> record.offset() < scanEndOffset
+                        && record.value() != null
+                        && !converter.isMarker(record.value()))
+                .toList();
+        if (!records.isEmpty()) {
+            scannedRecordsEndOffset = records.getLast().offset() + 1;
+        }
+        if (!rowRecords.isEmpty()) {
+            Supplier<RowChunk> task = converter.prepareConversion(
+                    rowRecords.stream().map(ConsumerRecord::value).toList(),
+                    rowRecords.stream().mapToLong(ConsumerRecord::offset).toArray());
+            CompletableFuture<RowChunk> completion = target.addRecords(
+                            rowRecords.getFirst().offset(), CompletableFuture.supplyAsync(task))
+                    .thenApply(_ -> RowChunk.EMPTY);
+            chunks.add(new PendingChunk(cursor, completion, _ -> Timestamps.END, submittedOffset, false));
         }
     }
 

@@ -1,18 +1,19 @@
 package org.australis.connectors.kafka;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.PartitionInfo;
@@ -22,7 +23,6 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
-import org.jspecify.annotations.Nullable;
 
 /** A consumer that is assigned all partitions of one topic. It joins no group, so blocking causes no rebalance. */
 final class TopicConsumer implements AutoCloseable {
@@ -41,9 +41,9 @@ final class TopicConsumer implements AutoCloseable {
         return listPartitions(consumer, input.topic()).size();
     }
 
-    /** Assigns those of the topic's {@code partitionCount} partitions that are not assigned yet, and returns where each resumes. {@code localEnds} has what this machine has fetched. */
+    /** Assigns those of the topic's {@code partitionCount} partitions that are not assigned yet, and returns where each resumes. {@code localEnds} has what this machine has fetched, oldest first. */
     Map<TopicPartition, PartitionCheckpoint> assignNewPartitions(
-            int partitionCount, Uuid topicId, Map<Integer, PartitionCheckpoint.LogEnd> localEnds) {
+            int partitionCount, Uuid topicId, Map<Integer, List<PartitionCheckpoint.LogEnd>> localEnds) {
         List<TopicPartition> partitions = IntStream.range(0, partitionCount)
                 .mapToObj(index -> new TopicPartition(input.topic(), index))
                 .toList();
@@ -77,14 +77,12 @@ final class TopicConsumer implements AutoCloseable {
         consumer.assign(partitions);
         checkpoints.forEach(
                 (partition, start) -> consumer.seek(partition, start.position().offset()));
-        // A consumer ignores all metadata before an epoch that it has been given, and a restored broker has only
-        // earlier ones.
-        try (KafkaConsumer<byte[], byte[]> validator = input.settings().createConsumer(null)) {
+        try (LogValidator validator = new LogValidator(input.settings())) {
             checkpoints.replaceAll((partition, start) -> validateCheckpoint(
                     validator,
                     partition,
                     start,
-                    localEnds.get(partition.partition()),
+                    localEnds.getOrDefault(partition.partition(), List.of()),
                     Objects.requireNonNull(firstOffsets.get(partition))));
         }
         return checkpoints;
@@ -92,36 +90,32 @@ final class TopicConsumer implements AutoCloseable {
 
     /** Seeks to where a partition resumes. After an unclean election or a power loss, its log may have other records at the fetched offsets. */
     private PartitionCheckpoint validateCheckpoint(
-            KafkaConsumer<?, ?> validator,
+            LogValidator validator,
             TopicPartition partition,
             PartitionCheckpoint start,
-            PartitionCheckpoint.@Nullable LogEnd localEnd,
+            List<PartitionCheckpoint.LogEnd> localEnds,
             long firstOffset) {
-        boolean isLocalEndLater =
-                localEnd != null && localEnd.offset() > start.position().offset() && localEnd.isAfter(start.fetchEnd());
-        PartitionCheckpoint.LogEnd end = isLocalEndLater ? localEnd : start.fetchEnd();
-        if (end == null) {
-            return start;
+        PartitionCheckpoint.LogEnd groupEnd = start.fetchEnd();
+        long resumeOffset = start.position().offset();
+        List<PartitionCheckpoint.LogEnd> ends = new ArrayList<>(localEnds);
+        ends.removeIf(end -> end.offset() < resumeOffset || (groupEnd != null && groupEnd.isAfter(end)));
+        if (groupEnd != null && ends.stream().allMatch(end -> end.isAfter(groupEnd))) {
+            ends.addFirst(groupEnd);
         }
-        Optional<Integer> epoch = Optional.of(end.leaderEpoch());
-        validator.assign(List.of(partition));
-        // A seek is validated only if the consumer knows the leader.
-        Map<TopicPartition, Long> _ = validator.beginningOffsets(List.of(partition));
-        try {
-            validator.seek(partition, new OffsetAndMetadata(end.offset(), epoch, ""));
-            validator.position(partition);
-            consumer.seek(partition, new OffsetAndMetadata(start.position().offset(), epoch, ""));
-            return start;
-        } catch (LogTruncationException exception) {
-            OffsetAndMetadata divergence = exception.divergentOffsets().get(partition);
-            long offset = Math.max(firstOffset, divergence == null ? 0 : divergence.offset());
-            input.messages()
-                    .accept("Kafka has lost the records of " + partition + " from offset " + offset + " to "
-                            + end.offset());
-            PartitionCheckpoint checkpoint = start.truncateAt(offset);
-            consumer.seek(partition, checkpoint.position().offset());
-            return checkpoint;
+        PartitionCheckpoint checkpoint = start;
+        for (PartitionCheckpoint.LogEnd end : ends) {
+            OptionalLong offset = validator.findDivergence(partition, end, firstOffset, resumeOffset);
+            if (offset.isPresent()) {
+                input.messages()
+                        .accept("Kafka has lost the records of " + partition + " from offset " + offset.getAsLong()
+                                + " to " + end.offset());
+            }
+            checkpoint = offset.isPresent() ? checkpoint.truncateAt(offset.getAsLong()) : checkpoint.withFetchEnd(end);
         }
+        Optional<Integer> epoch =
+                Optional.ofNullable(checkpoint.fetchEnd()).map(PartitionCheckpoint.LogEnd::leaderEpoch);
+        consumer.seek(partition, new OffsetAndMetadata(checkpoint.position().offset(), epoch, ""));
+        return checkpoint;
     }
 
     static List<TopicPartition> listPartitions(KafkaConsumer<?, ?> consumer, String topic) {
@@ -152,6 +146,10 @@ final class TopicConsumer implements AutoCloseable {
         } catch (OffsetOutOfRangeException exception) {
             throw createLossError(exception);
         }
+    }
+
+    void seekToOffset(TopicPartition partition, long offset) {
+        consumer.seek(partition, offset);
     }
 
     void setPaused(TopicPartition partition, boolean isPaused) {
@@ -193,9 +191,11 @@ final class TopicConsumer implements AutoCloseable {
 
     private static AustralisException createLossError(OffsetOutOfRangeException cause) {
         return new AustralisException(
-                AustralisException.Code.NOT_FOUND,
-                "Kafka no longer has the records at " + cause.offsetOutOfRangePartitions()
-                        + ", so rows may be lost. The next run continues after a gap",
-                cause);
+                AustralisException.Code.NOT_FOUND, describeLoss(cause.offsetOutOfRangePartitions()), cause);
+    }
+
+    static String describeLoss(Map<TopicPartition, Long> offsets) {
+        return "Kafka no longer has the records at " + offsets
+                + ", so rows may be lost. The next run continues after a gap";
     }
 }

@@ -1,56 +1,69 @@
 package org.australis.connectors.kafka;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.australis.connectors.ingest.RowFeed;
 import org.australis.connectors.kafka.PartitionCheckpoint.LogEnd;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps what this machine has seen of a topic, since the group's offsets can expire, be lost with the records, or be unreachable. */
 final class TopicEvidence {
-    private record Content(Map<Integer, LogEnd> endsByPartition) {}
+    /** {@code earlierEndsByPartition} is omitted if empty, as it is by earlier releases. */
+    private record Content(
+            Map<Integer, LogEnd> endsByPartition,
 
-    private static final Content EMPTY = new Content(Map.of());
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            Map<Integer, List<LogEnd>> earlierEndsByPartition) {}
+
+    private static final Content EMPTY = new Content(Map.of(), Map.of());
 
     private final RowFeed.LocalState state;
-    private Content storedContent = EMPTY;
-    private boolean hasStoredOutage;
+    private @Nullable Content storedContent;
+    /** Those of earlier runs, oldest first, until the truncations that they may show have their gaps. */
+    private final Map<Integer, List<LogEnd>> earlierEndsByPartition = new HashMap<>();
 
     TopicEvidence(RowFeed.LocalState state) {
         this.state = state;
     }
 
-    /** Without a topic id, the ends might be those of an earlier topic, so there are none. */
-    Map<Integer, LogEnd> readEnds(Uuid topicId) {
-        storedContent = topicId.equals(Uuid.ZERO_UUID)
-                ? EMPTY
-                : Objects.requireNonNullElse(state.readValue(formatName(topicId), Content.class), EMPTY);
-        return storedContent.endsByPartition();
+    /** Returns the ends that earlier runs have fetched, one per leader epoch. Without a topic id, they might be those of an earlier topic, so there are none. */
+    Map<Integer, List<LogEnd>> readEnds(Uuid topicId) {
+        if (storedContent == null && !topicId.equals(Uuid.ZERO_UUID)) {
+            storedContent = Objects.requireNonNullElse(state.readValue(formatName(topicId), Content.class), EMPTY);
+            earlierEndsByPartition.putAll(storedContent.earlierEndsByPartition());
+            storedContent
+                    .endsByPartition()
+                    .forEach((partition, end) ->
+                            earlierEndsByPartition.merge(partition, List.of(end), TopicEvidence::mergeEnds));
+        }
+        return earlierEndsByPartition;
     }
 
-    void storeEnds(Uuid topicId, Map<Integer, LogEnd> endsByPartition) {
-        Content content = new Content(endsByPartition);
+    /** Keeps the earlier ends of {@code openPartitions}, since the group may lose its record of a truncation too. */
+    void storeEnds(Uuid topicId, Map<Integer, LogEnd> endsByPartition, Set<Integer> openPartitions) {
+        earlierEndsByPartition.keySet().retainAll(openPartitions);
+        Content content = new Content(endsByPartition, Map.copyOf(earlierEndsByPartition));
         if (!topicId.equals(Uuid.ZERO_UUID) && !content.equals(storedContent)) {
             state.storeValue(formatName(topicId), content);
             storedContent = content;
         }
     }
 
-    /** Returns whether the last run has ended during an outage of Kafka, or the wait after one. */
-    boolean readOutage(Uuid topicId) {
-        hasStoredOutage = Objects.requireNonNullElse(state.readValue(formatOutageName(topicId), Boolean.class), false);
-        return hasStoredOutage;
-    }
-
-    void storeOutage(Uuid topicId, boolean hasOutage) {
-        if (hasOutage != hasStoredOutage) {
-            state.storeValue(formatOutageName(topicId), hasOutage);
-            hasStoredOutage = hasOutage;
-        }
-    }
-
-    private static String formatOutageName(Uuid topicId) {
-        return "outage-" + topicId + ".v1.json";
+    private static List<LogEnd> mergeEnds(List<LogEnd> earlierEnds, List<LogEnd> laterEnds) {
+        Map<Integer, LogEnd> endsByEpoch = new LinkedHashMap<>();
+        Stream.concat(earlierEnds.stream(), laterEnds.stream())
+                .forEach(end -> endsByEpoch.merge(
+                        end.leaderEpoch(), end, (first, second) -> second.isAfter(first) ? second : first));
+        return List.copyOf(endsByEpoch.values());
     }
 
     /** Returns whether an agent of this machine has ever refused the topic as compacted. */

@@ -9,14 +9,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
@@ -131,13 +129,11 @@ final class TopicProbe implements AutoCloseable {
                 : CleanupPolicy.DELETE;
     }
 
-    /** Returns the partitions' current leader epochs, as far as the brokers report them soon. */
-    Map<TopicPartition, Integer> probeLeaderEpochs(Set<TopicPartition> partitions) throws InterruptedException {
-        ListOffsetsOptions options =
-                new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs((int) TIMEOUT.toMillis());
-        return waitForResult(requestLogEnds(
-                        partitions, options, end -> end.leaderEpoch().orElse(-1)))
-                .orElse(Map.of());
+    /** Returns whether the brokers know a producer that has written a transaction to one of {@code partitions}. */
+    boolean hasTransactionalProducer(Set<TopicPartition> partitions) throws InterruptedException {
+        return waitForResult(admin.describeProducers(partitions).all()).orElse(Map.of()).values().stream()
+                .flatMap(partition -> partition.activeProducers().stream())
+                .anyMatch(producer -> producer.coordinatorEpoch().isPresent());
     }
 
     /** Returns true if the brokers do not disclose {@code min.insync.replicas}. */
@@ -200,16 +196,13 @@ final class TopicProbe implements AutoCloseable {
 
     private KafkaFuture<Map<TopicPartition, Long>> requestOffsets(
             Set<TopicPartition> partitions, ListOffsetsOptions options) {
-        return requestLogEnds(partitions, options, ListOffsetsResultInfo::offset);
-    }
 
-    private <T> KafkaFuture<Map<TopicPartition, T>> requestLogEnds(
-            Set<TopicPartition> partitions, ListOffsetsOptions options, Function<ListOffsetsResultInfo, T> field) {
         return admin.listOffsets(
                         partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())),
                         options)
                 .all()
                 .thenApply(results -> results.entrySet().stream()
-                        .collect(Collectors.toMap(Map.Entry::getKey, result -> field.apply(result.getValue()))));
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, result -> result.getValue().offset())));
     }
 }

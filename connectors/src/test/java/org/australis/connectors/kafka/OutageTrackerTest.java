@@ -9,6 +9,18 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OutageTrackerTest {
     private final OutageTracker tracker = new OutageTracker(5 * Timestamps.SECOND, 0);
 
+    /** The boundary stands still during the wait, so its age is no measure of the outage. */
+    @Test
+    void aRestartContinuesTheWaitOrCountsTheTimeSinceTheLastAnswer() {
+        long clockTime = 1000 * Timestamps.SECOND;
+        assertThat(tracker.recordAnswer(30 * Timestamps.SECOND)).isFalse();
+        Availability availability = tracker.getAvailability(clockTime, 31 * Timestamps.SECOND);
+        assertThat(availability.computeOutage(clockTime + 4 * Timestamps.SECOND, clockTime))
+                .isEqualTo(25 * Timestamps.SECOND);
+        assertThat(availability.computeOutage(clockTime + 40 * Timestamps.SECOND, clockTime))
+                .isEqualTo(41 * Timestamps.SECOND);
+    }
+
     @Test
     void theClockWaitsForProducersAtTheStartAndAfterAnOutage() {
         assertThat(findFirstClockSecond(0)).isEqualTo(5);

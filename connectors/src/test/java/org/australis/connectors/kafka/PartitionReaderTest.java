@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
@@ -48,10 +51,45 @@ class PartitionReaderTest {
     private static final InputLayout LAYOUT = InputLayout.fromOptions(TABLE, Map.of());
     private static final int RECORD_COUNT = 300;
 
+    private static final long BACKLOG_OFFSET_STEP = PartitionReader.MAX_UNBOUNDED_OFFSET_COUNT / 10;
+
     private boolean defersRows;
 
     /** The row numbers that a run has accepted, with their times, and the checkpoint of its last acknowledgement. */
     private record Run(Map<Integer, Long> timesByRow, PartitionCheckpoint checkpoint) {}
+
+    /** Two producers deliver the seconds 100 to 199 one after the other, and live rows follow. */
+    @Test
+    void aLongBacklogAdvancesTheBoundaryOnlyToTheEarliestLaterRow() {
+        int[] seconds = IntStream.concat(IntStream.range(100, 200), IntStream.range(100, 300))
+                .toArray();
+        List<Long> boundaries = readBacklog(seconds, PartitionLosses.NONE);
+        assertThat(boundaries).hasSameSizeAs(seconds);
+        assertThat(boundaries.subList(20, 100)).containsOnly(100L);
+        assertThat(boundaries.subList(100, 299))
+                .containsExactlyElementsOf(LongStream.range(100, 299).boxed().toList());
+    }
+
+    @Test
+    void aLongBacklogAdvancesNoBoundaryBeforeALoss() {
+        List<Long> boundaries = readBacklog(
+                IntStream.range(100, 300).toArray(), new PartitionLosses(List.of(50 * BACKLOG_OFFSET_STEP), 0));
+        assertThat(boundaries.subList(0, 50)).allMatch(boundary -> boundary < 0);
+        assertThat(boundaries.get(60)).isEqualTo(160);
+    }
+
+    @Test
+    void aRecordOfALaterLeaderAmongTheFetchedOffsetsIsALoss() {
+        PartitionCursor cursor = new PartitionCursor(
+                new BoundaryOptions(null, null, 1).createFilter(TABLE, LAYOUT, chunk -> chunk),
+                PartitionCheckpoint.createAt(0));
+        cursor.recordFetch(new OffsetAndMetadata(5, Optional.of(1), ""), List.of());
+        PartitionReader reader = createReader(cursor, new ArrayDeque<>());
+        reader.requireNoReplacedRecord(List.of(createRecord(4, 0, "", 1), createRecord(5, 0, "", 2)));
+        assertThatThrownBy(() ->
+                        reader.requireNoReplacedRecord(List.of(createRecord(3, 0, "", 1), createRecord(4, 0, "", 2))))
+                .hasMessageContaining("no longer has the records at {t-0=4}");
+    }
 
     @Test
     void aSkippedOffsetBeforeAKeyMayBeACompactedRow() {
@@ -77,14 +115,32 @@ class PartitionReaderTest {
                 .containsExactly(9L, 9L, 11L, 199L);
     }
 
-    @Test
-    void markersWhoseRecordTimesAreSlowContinueAfterAPause() {
-        assertThat(listBoundaries(new long[][] {{10, 10}, {110, 200}, {111, 201}, {112, 202}}, true))
-                .containsExactly(9L, 9L, 201L, 202L);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSuspectRowOrMarkerConfirmsNoOther(boolean isMarker) {
+        assertThat(listBoundaries(new long[][] {{10, 10}, {11, 86}, {12, 87}, {13, 13}}, isMarker))
+                .containsExactly(9L, 9L, 9L, 12L);
     }
 
-    /** Each pair has the seconds of a record and of its row. With {@code isMarker}, it is a marker if they differ. */
-    private static List<Long> listBoundaries(long[][] seconds, boolean isMarker) {
+    /** The agent finds the end of the partition at second 200, after the second record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsWhoseTimesAreSlowContinueAfterAPause(boolean isMarker) {
+        long[][] seconds = {{10, 10}, {110, 200}, {111, 201}, {112, 202}};
+        PartitionCursor cursor = createSkewedCursor(PartitionCheckpoint.createAt(0));
+        assertThat(listBoundaries(cursor, Arrays.copyOf(seconds, 2), isMarker)).containsExactly(9L, 9L);
+        assertThat(cursor.needsArrivalBound()).isTrue();
+        assertThat(cursor.offerArrivalBound(new ArrivalBounds.Bound(2, 200 * Timestamps.SECOND)))
+                .isTrue();
+        PartitionCheckpoint checkpoint =
+                PartitionCheckpoint.decodeOffset(cursor.createCheckpoint(Timestamps.BEGINNING, Availability.UNKNOWN)
+                        .encodeOffset(Uuid.ONE_UUID));
+        long disorder = isMarker ? 0 : 1;
+        assertThat(listBoundaries(createSkewedCursor(checkpoint), seconds, isMarker))
+                .containsExactly(9L, 9L, 201 - disorder, 202 - disorder);
+    }
+
+    private static PartitionCursor createSkewedCursor(PartitionCheckpoint start) {
         ChunkFilter skewFilter = new ChunkFilter() {
             @Override
             public RowChunk filterChunk(RowChunk chunk) {
@@ -96,29 +152,23 @@ class PartitionReaderTest {
                 return ClockSkew.DEFAULT.computeLimit(clockTime);
             }
         };
-        PartitionCursor cursor = new PartitionCursor(
-                new BoundaryOptions(Timestamps.SECOND, null, 1).createFilter(TABLE, LAYOUT, skewFilter),
-                PartitionCheckpoint.createAt(0));
+        return new PartitionCursor(
+                new BoundaryOptions(Timestamps.SECOND, null, 1).createFilter(TABLE, LAYOUT, skewFilter), start);
+    }
+
+    private static List<Long> listBoundaries(long[][] seconds, boolean isMarker) {
+        return listBoundaries(createSkewedCursor(PartitionCheckpoint.createAt(0)), seconds, isMarker);
+    }
+
+    /** Each pair has the seconds of a record and of its row. With {@code isMarker}, it is a marker if they differ. */
+    private static List<Long> listBoundaries(PartitionCursor cursor, long[][] seconds, boolean isMarker) {
         Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
         PartitionReader reader = createReader(cursor, chunks);
         List<Long> boundaries = new ArrayList<>();
         for (long[] pair : seconds) {
             boolean isRow = !isMarker || pair[0] == pair[1];
-            byte[] value = (isRow ? "{\"ts\":\"%s\"}" : "#end %s")
-                    .formatted(Instant.ofEpochSecond(pair[1]))
-                    .getBytes(StandardCharsets.UTF_8);
-            reader.submitRecords(List.of(new ConsumerRecord<>(
-                    "t",
-                    0,
-                    boundaries.size(),
-                    1000 * pair[0],
-                    TimestampType.CREATE_TIME,
-                    0,
-                    value.length,
-                    new byte[0],
-                    value,
-                    new RecordHeaders(),
-                    Optional.empty())));
+            String value = (isRow ? "{\"ts\":\"%s\"}" : "#end %s").formatted(Instant.ofEpochSecond(pair[1]));
+            reader.submitRecords(List.of(createRecord(boundaries.size(), pair[0], value, 0)));
             assertThat(chunks.remove().takeRows(_ -> {}).rowCount()).isEqualTo(isRow ? 1 : 0);
             boundaries.add(cursor.getBoundary() / Timestamps.SECOND);
         }
@@ -194,7 +244,7 @@ class PartitionReaderTest {
                 timesByRow,
                 cursor.createCheckpoint(
                         Timestamps.subtract(cursor.getBoundary(), random.nextInt(5) * Timestamps.SECOND),
-                        Timestamps.BEGINNING));
+                        Availability.UNKNOWN));
     }
 
     /** Offsets have gaps, and some rows are behind a marker or beyond the disorder limit. */
@@ -207,11 +257,57 @@ class PartitionReaderTest {
                     return new ConsumerRecord<>(
                             "t",
                             0,
-                            (2L * index + random.nextInt(2))
-                                    * (defersRows ? PartitionCursor.BATCH_OFFSET_COUNT / 5 : 1),
+                            2L * index + random.nextInt(2),
                             new byte[0],
                             value.getBytes(StandardCharsets.UTF_8));
                 })
                 .toList();
+    }
+
+    /** Fetches one record at a time, and offers a clock boundary once the reader waits for one. Returns the boundary's second after each row. */
+    private static List<Long> readBacklog(int[] seconds, PartitionLosses losses) {
+        DisorderFilter filter =
+                new BoundaryOptions(null, Timestamps.SECOND, 1).createFilter(TABLE, LAYOUT, chunk -> chunk);
+        filter.deferRows();
+        PartitionCursor cursor =
+                new PartitionCursor(filter, PartitionCheckpoint.createAt(0).withLosses(losses));
+        Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
+        PartitionReader reader = createReader(cursor, chunks);
+        long endOffset = seconds.length * BACKLOG_OFFSET_STEP;
+        List<Long> boundaries = new ArrayList<>();
+        for (long position = 0; position < endOffset; ) {
+            if (reader.awaitsClockBoundary()) {
+                assertThat(reader.offerClockBoundary(endOffset, 1000 * Timestamps.SECOND))
+                        .isTrue();
+            }
+            reader.beginScanIfNeeded();
+            int index = (int) (position / BACKLOG_OFFSET_STEP);
+            String value = "{\"ts\":\"" + Instant.ofEpochSecond(seconds[index]) + "\"}";
+            long nextPosition = position + BACKLOG_OFFSET_STEP;
+            position = reader.submitFetch(List.of(createRecord(position, 0, value, 0)), nextPosition)
+                    .orElse(nextPosition);
+            while (!chunks.isEmpty()) {
+                if (!chunks.remove().takeRows(_ -> {}).isEmpty()) {
+                    boundaries.add(cursor.getBoundary() / Timestamps.SECOND);
+                }
+            }
+        }
+        return boundaries;
+    }
+
+    private static ConsumerRecord<byte[], byte[]> createRecord(long offset, long second, String text, int leaderEpoch) {
+        byte[] value = text.getBytes(StandardCharsets.UTF_8);
+        return new ConsumerRecord<>(
+                "t",
+                0,
+                offset,
+                1000 * second,
+                TimestampType.CREATE_TIME,
+                0,
+                value.length,
+                new byte[0],
+                value,
+                new RecordHeaders(),
+                Optional.of(leaderEpoch));
     }
 }
