@@ -6,7 +6,6 @@ import java.util.Set;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.TableEntry;
-import org.australis.catalog.metadata.TableIdentityEntry;
 import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.ClockSkew;
@@ -69,19 +68,14 @@ final class HostedPartition implements Member.Listener {
             TableDefinition table,
             PartitionEntry entry,
             String directory,
-            long maxChunkBytes) {
+            PartitionStore store) {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.directory = directory;
         String retention = table.options().getOrDefault("retention", DEFAULT_RETENTION);
         long retentionNanos =
                 retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
-        store = new PartitionStore(
-                endpoint.environment(),
-                directory,
-                table,
-                maxChunkBytes,
-                TableIdentityEntry.findCreationTime(catalog.getSnapshot(), table.name()) == 0);
+        this.store = store;
         scrubber = new LogScrubber(endpoint.environment(), store.getLog());
         upgrader = new ChunkUpgrader(endpoint.environment(), store.getLog(), directory);
         member = new Member(endpoint, catalog, topology, epochGuard, transferMemory, store, directory, entry, this);

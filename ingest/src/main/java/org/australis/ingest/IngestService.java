@@ -8,23 +8,29 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.TableIdentityEntry;
 import org.australis.catalog.placement.RegionTopology;
 import org.australis.catalog.security.SiteAuthorizer;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.schema.TableDefinition;
 import org.australis.ingest.admission.SourceAcceptor;
 import org.australis.ingest.admission.SourceGateway;
+import org.australis.ingest.log.UnprovenChunks;
 import org.australis.ingest.replication.DiskProbe;
+import org.australis.ingest.replication.EntryChecksums;
 import org.australis.ingest.replication.EpochGuard;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.PeerAcceptor;
 import org.australis.ingest.replication.Probes;
+import org.australis.ingest.replication.RestoredLogCheck;
 import org.australis.ingest.replication.TransferMemory;
 import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.store.PartitionStore;
@@ -58,6 +64,9 @@ public final class IngestService implements LocalPartitions {
 
     /** The entries of the partitions that could not be opened, as on a full disk. */
     private final Map<PartitionId, PartitionEntry> unopenedEntries = new HashMap<>();
+
+    /** The restored copies that are not open yet, because their logs are being checked. */
+    private final Map<PartitionId, RestoredLogCheck> logChecks = new HashMap<>();
 
     private final Router router = new Router();
     private Scheduler.@Nullable Timer pollTimer;
@@ -122,6 +131,14 @@ public final class IngestService implements LocalPartitions {
         rpc.register(
                 StreamMethods.CHANGE_STATE,
                 request -> coordinate(request.id(), coordinator -> coordinator.changeState(request)));
+        rpc.register(EntryChecksums.FETCH, this::readChecksums);
+        rpc.register(StreamMethods.STOP_LOG_CHECK, id -> {
+            RestoredLogCheck check = logChecks.get(id);
+            if (check != null) {
+                check.stopWaiting();
+            }
+            return CompletableFuture.completedFuture(check != null);
+        });
         rpc.register(StreamMethods.FORCE_TRUST, id -> {
             getPartition(id).getMember().forceTrust();
             return CompletableFuture.completedFuture(true);
@@ -195,7 +212,7 @@ public final class IngestService implements LocalPartitions {
                 && (known == null || entry.supersedes(known))) {
             entries.put(id, entry);
             boolean isNeeded = entry.members().contains(endpoint.name()) || directories.hasCopy(id);
-            if (isNeeded && !partitions.containsKey(id)) {
+            if (isNeeded && !partitions.containsKey(id) && !logChecks.containsKey(id)) {
                 openPartition(
                         catalog.getSnapshot().get(TableEntry.KIND, id.table()).definition(), entry);
             }
@@ -210,29 +227,68 @@ public final class IngestService implements LocalPartitions {
 
     private void openPartition(TableDefinition table, PartitionEntry entry) {
         try {
+            String directory = directories.selectDirectory(entry, candidate -> readLastPosition(table, candidate));
+            PartitionStore store = new PartitionStore(
+                    endpoint.environment(),
+                    directory,
+                    table,
+                    maxChunkBytes,
+                    TableIdentityEntry.findCreationTime(catalog.getSnapshot(), table.name()) == 0);
+            UnprovenChunks unprovenChunks =
+                    store.getLog().findUnprovenChunks(store.getLogged().getOutline());
+            if (!unprovenChunks.getChunks().isEmpty()) {
+                startLogCheck(table, entry, store, unprovenChunks);
+                return;
+            }
+            unprovenChunks.markChecked();
             partitions.put(
                     entry.id(),
                     new HostedPartition(
-                            endpoint,
-                            catalog,
-                            topology,
-                            epochGuard,
-                            transferMemory,
-                            table,
-                            entry,
-                            directories.selectDirectory(entry, directory -> readLastPosition(table, directory)),
-                            maxChunkBytes));
+                            endpoint, catalog, topology, epochGuard, transferMemory, table, entry, directory, store));
         } catch (UncheckedIOException | AustralisException exception) {
-            LOG.error("Cannot open ingest partition {}: {}", entry.id(), exception.getMessage());
-            // The next report of the entry tries again too.
-            entries.remove(entry.id());
-            scheduleOpening(entry);
+            retryOpening(entry, exception);
             return;
+        }
+        Member member = Objects.requireNonNull(findMember(entry.id()));
+        // A kill during the deletion of a released copy leaves a part of its files.
+        if (!isReleased(member)) {
+            member.getStore().getUnrepairedFiles().reportFiles();
         }
         if (pollTimer == null) {
             pollTimer = endpoint.scheduler()
                     .scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos(), this::pollPartitions);
         }
+    }
+
+    private void startLogCheck(
+            TableDefinition table, PartitionEntry entry, PartitionStore store, UnprovenChunks unprovenChunks) {
+        Supplier<PartitionEntry> latestEntry = () -> entries.getOrDefault(entry.id(), entry);
+        RestoredLogCheck check = new RestoredLogCheck(endpoint, store, unprovenChunks, latestEntry);
+        logChecks.put(entry.id(), check);
+        Futures.addCallbacks(
+                check.start().thenRun(() -> {
+                    logChecks.remove(entry.id());
+                    check.applyResult();
+                }),
+                _ -> openPartition(table, latestEntry.get()),
+                error -> retryOpening(latestEntry.get(), error));
+    }
+
+    private CompletableFuture<EntryChecksums> readChecksums(EntryChecksums.Request request) {
+        RestoredLogCheck check = logChecks.get(request.id());
+        if (check != null) {
+            return EntryChecksums.read(check.getStore(), request, false);
+        }
+        return directories.hasCopy(request.id())
+                ? EntryChecksums.read(getPartition(request.id()).getMember().getStore(), request, true)
+                : CompletableFuture.completedFuture(new EntryChecksums(List.of(), false));
+    }
+
+    private void retryOpening(PartitionEntry entry, RuntimeException error) {
+        LOG.error("Cannot open ingest partition {}: {}", entry.id(), error.getMessage());
+        // The next report of the entry tries again too.
+        entries.remove(entry.id());
+        scheduleOpening(entry);
     }
 
     private LogPosition readLastPosition(TableDefinition table, String directory) {

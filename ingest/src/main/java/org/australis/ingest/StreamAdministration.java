@@ -277,11 +277,7 @@ public final class StreamAdministration {
         PartitionId id = new PartitionId(table, region);
         return CompletableFuture.completedFuture(catalog.getSnapshot())
                 .thenApply(snapshot -> snapshot.get(PartitionEntry.KIND, id.toString()))
-                .thenCompose(entry -> Probes.probeNodes(
-                        endpoint.rpc(),
-                        entry.listHolders(),
-                        new Probes.Request(id, entry, Term.NONE, false),
-                        DESCRIBE_TIMEOUT_NANOS))
+                .thenCompose(this::probeForRecovery)
                 .thenCompose(statuses -> {
                     if (statuses.values().stream().anyMatch(Probes.Status::hasPrimary)) {
                         throw new AustralisException(
@@ -308,6 +304,29 @@ public final class StreamAdministration {
                                     endpoint.rpc().call(node, StreamMethods.FORCE_TRUST, id, DESCRIBE_TIMEOUT_NANOS))
                             .thenApply(_ -> node);
                 });
+    }
+
+    /** A restored copy answers no probe while it waits to compare its log with the lost member. Without a primary, this ends that wait. */
+    private CompletableFuture<Map<String, Probes.Status>> probeForRecovery(PartitionEntry entry) {
+        Probes.Request request = new Probes.Request(entry.id(), entry, Term.NONE, false);
+        return Probes.probeNodes(endpoint.rpc(), entry.listHolders(), request, DESCRIBE_TIMEOUT_NANOS)
+                .thenCompose(statuses -> Futures.collectAll(entry.listHolders().stream()
+                                .filter(node -> !statuses.containsKey(node)
+                                        && endpoint.messenger().isResponsive(node)
+                                        && statuses.values().stream().noneMatch(Probes.Status::hasPrimary))
+                                .map(node -> callerCheck
+                                        .requireWaiting()
+                                        .thenCompose(_ -> endpoint.rpc()
+                                                .call(
+                                                        node,
+                                                        StreamMethods.STOP_LOG_CHECK,
+                                                        entry.id(),
+                                                        DESCRIBE_TIMEOUT_NANOS)
+                                                .exceptionally(_ -> false)))
+                                .toList())
+                        .thenCompose(results -> results.contains(true)
+                                ? probeForRecovery(entry)
+                                : CompletableFuture.completedFuture(statuses)));
     }
 
     private static boolean hasWorkingDisk(Probes.Status status) {

@@ -191,26 +191,37 @@ final class ChunkDirectory {
         chunks.sort(Comparator.comparingLong(Chunk::getFirstIndex));
     }
 
-    /** Only a file-by-file copy has such chunks. The search reads every index, so an empty file records that it has found none. */
+    /** Returns whether the log is from a restored copy, and its chunks without terms have not been checked since. */
+    boolean needsCheck() {
+        return !RestoreMarkers.listMarkers(storage).isEmpty() && !storage.exists(getCheckedPath());
+    }
+
+    void markChecked() {
+        storage.open(getCheckedPath()).close();
+    }
+
+    private String getCheckedPath() {
+        return path + "/checked-"
+                + Integer.toHexString(RestoreMarkers.listMarkers(storage).hashCode());
+    }
+
+    /** Takes a chunk out of use, and marks the copy as unrepaired. {@code evidence} says why a later term may have replaced its entries. */
+    void discardReplacedChunk(Chunk chunk, String evidence) {
+        chunk.unload();
+        UnrepairedFiles.addFile(
+                storage,
+                chunk.getPath(),
+                AustralisException.corrupt(evidence + ", so a later term may have replaced them"));
+    }
+
+    /** Only a file-by-file copy has such chunks. */
     private void removeReplacedChunks(
             List<Chunk> chunks, long checkpointIndex, Predicate<LogEntry.Segment> isInCheckpoint) {
-        List<String> markers = RestoreMarkers.listMarkers(storage);
-        String checkedPath = path + "/checked-" + Integer.toHexString(markers.hashCode());
-        if (markers.isEmpty() || storage.exists(checkedPath) || chunks.stream().noneMatch(ReplacedChunks::lacksTerms)) {
-            return;
-        }
-        List<Chunk> replacedChunks = ReplacedChunks.findChunks(chunks, checkpointIndex, isInCheckpoint);
-        for (Chunk chunk : replacedChunks) {
-            chunk.unload();
-            chunks.remove(chunk);
-            UnrepairedFiles.addFile(
-                    storage,
-                    chunk.getPath(),
-                    AustralisException.corrupt(
-                            "its segments contradict the checkpoint or another chunk, so a later term may have replaced them"));
-        }
-        if (replacedChunks.isEmpty()) {
-            storage.open(checkedPath).close();
+        if (chunks.stream().anyMatch(ReplacedChunks::lacksTerms) && needsCheck()) {
+            for (Chunk chunk : ReplacedChunks.findChunks(chunks, checkpointIndex, isInCheckpoint)) {
+                chunks.remove(chunk);
+                discardReplacedChunk(chunk, "its segments contradict the checkpoint or another chunk");
+            }
         }
     }
 

@@ -15,6 +15,9 @@ record EntryHeader(long index, long priorRowsEnd, long priorTermId) {
     /** Chunks of earlier format versions have no entry headers. */
     static final int FIRST_VERSION = 2;
 
+    /** Entry headers have a term from this format version on. */
+    static final int FIRST_TERM_VERSION = 3;
+
     static final int BYTES = 1 + 3 * Long.BYTES;
 
     /** No entry begins with a tag, so a record can be decoded without the version in the file header. */

@@ -354,6 +354,11 @@ public final class EntryLog {
         return entry == null || entry.getValue().equals(activeChunk) ? null : entry.getValue();
     }
 
+    /** Returns the chunks that a restored copy must check before it uses this log, whose terms are those of {@code outline}. */
+    public UnprovenChunks findUnprovenChunks(LogOutline outline) {
+        return new UnprovenChunks(directory, List.copyOf(chunks.values()), outline);
+    }
+
     int getChunkCount() {
         return chunks.size();
     }

@@ -35,21 +35,31 @@ final class ReplacedChunks {
             List<Chunk> chunks, long checkpointIndex, Predicate<LogEntry.Segment> isInCheckpoint) {
         ReplacedChunks search = new ReplacedChunks();
         List<Chunk> unprovenChunks = new ArrayList<>();
+        long nextIndex = checkpointIndex + 1;
         for (Chunk chunk : chunks) {
-            List<LogEntry> entries = readEntries(chunk).stream()
-                    .limit(Math.max(0, checkpointIndex + 1 - chunk.getFirstIndex()))
-                    .toList();
+            if (chunk.getFirstIndex() > nextIndex) {
+                // The log ends before this chunk.
+                break;
+            }
+            nextIndex = Math.max(nextIndex, chunk.getEndIndex());
+            List<LogEntry> entries = readEntries(chunk);
             if (lacksTerms(chunk) && entries.stream().noneMatch(LogEntry.TermStart.class::isInstance)) {
                 unprovenChunks.add(chunk);
             }
-            search.addChunk(chunk, entries, isInCheckpoint);
+            if (entries.stream()
+                    .limit(Math.max(0, checkpointIndex + 1 - chunk.getFirstIndex()))
+                    .anyMatch(entry -> entry instanceof LogEntry.Segment segment && !isInCheckpoint.test(segment))) {
+                search.contradictedChunks.add(chunk);
+            }
+            search.addChunk(chunk, entries);
         }
         return unprovenChunks.stream()
                 .filter(search.contradictedChunks::contains)
                 .toList();
     }
 
-    private static List<LogEntry> readEntries(Chunk chunk) {
+    /** Returns no entries if the index is damaged. */
+    static List<LogEntry> readEntries(Chunk chunk) {
         boolean wasLoaded = chunk.isLoaded();
         try {
             return chunk.getEntries();
@@ -63,16 +73,13 @@ final class ReplacedChunks {
         }
     }
 
-    private void addChunk(Chunk chunk, List<LogEntry> entries, Predicate<LogEntry.Segment> isInCheckpoint) {
+    private void addChunk(Chunk chunk, List<LogEntry> entries) {
         Map<BitSet, SpanSet> spansByStreams = new HashMap<>();
         for (LogEntry entry : entries) {
             if (entry instanceof LogEntry.Segment segment) {
                 spansByStreams
                         .computeIfAbsent(segment.streams(), _ -> new SpanSet())
                         .add(segment.from(), segment.to());
-                if (!isInCheckpoint.test(segment)) {
-                    contradictedChunks.add(chunk);
-                }
             }
         }
         spansByStreams.forEach((streams, spans) -> spans.toList()

@@ -23,11 +23,14 @@ public final class UnrepairedFiles {
         paths = storage.listFiles(directory).stream()
                 .filter(path -> path.endsWith(SUFFIX))
                 .toList();
+    }
+
+    /** Tells the operator of the files, if there are any. */
+    public void reportFiles() {
         if (!paths.isEmpty()) {
             LOG.error(
-                    "The copy in {} may have lost acknowledged rows with {}. It waits for an intact member; if there is"
+                    "An ingest copy may have lost acknowledged rows with {}. It waits for an intact member; if there is"
                             + " none, accept the loss with ALTER TABLE ... FORCE RECOVERY",
-                    directory,
                     paths);
         }
     }

@@ -59,6 +59,10 @@ public final class StreamMethods {
     public static final RpcMethod<PartitionId, Boolean> FORCE_TRUST =
             new RpcMethod<>("ingest_force_trust", PartitionId.class, Boolean.class);
 
+    /** Opens a restored copy that waits to compare its log with silent members. The result is whether the node had such a copy. */
+    public static final RpcMethod<PartitionId, Boolean> STOP_LOG_CHECK =
+            new RpcMethod<>("ingest_stop_log_check", PartitionId.class, Boolean.class);
+
     private StreamMethods() {}
 
     /** Streams with the same state and committed spans. {@code firstHole} is null without a hole, and {@code rowsEnd} is the latest of theirs. */

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unsealed chunk of format version 1, whose records have no {@link EntryHeader}. */
 class ChunkVersionTest {
@@ -160,18 +159,20 @@ class ChunkVersionTest {
                 .containsExactly(tuple(3L, 2L * ENTRY_COUNT + 1));
     }
 
-    /** The backup has copied the second chunk before the new term, and the first one after it. */
+    /** The backup has copied the checkpoint and the second chunk before the new term, and the first chunk after it. */
     @Test
-    @ExpectedToFail(value = "U7", withExceptions = AssertionError.class)
-    void chunkOfReplacedEntriesAfterACurrentChunkIsNotUsed() {
+    void chunkAfterTheCheckpointIsNotUsedIfItRepeatsASegment() {
         writeSecondChunk();
         environment.storage().delete(PATH);
         writeChunk(
                 PATH,
                 1,
-                index -> index == 3 ? EncodedEntry.encode(new LogEntry.TermStart(LATER_TERM)) : createEntry(index));
+                index -> index == 3
+                        ? EncodedEntry.encode(new LogEntry.TermStart(LATER_TERM))
+                        : createEntry(index > 3 ? index + 1 : index));
+        environment.storage().open(RestoreMarkers.DIRECTORY + "/1").close();
 
-        assertThat(openLogAfterTermStart(3).findChunkStart(ENTRY_COUNT + 1)).isZero();
+        assertThat(openLog(2).getLastIndex()).isEqualTo(ENTRY_COUNT);
     }
 
     /** The new term has shifted the resent segments by {@code shift}: the second chunk then repeats one, or has one that never committed. */
