@@ -49,6 +49,7 @@ final class OutputRepairer {
     private final Supplier<List<String>> peerSupplier;
     private final DeployedQuery query;
     private final LostRecordHandler lostRecordHandler;
+    private final Supplier<LostRecordHandler.StoredRecord> recordDescriber;
     private final Map<Source, SpanSet> refusedSpans = new HashMap<>();
     private List<Long> repairIds = List.of();
     private @Nullable Fetch fetch;
@@ -62,7 +63,9 @@ final class OutputRepairer {
             FragmentId id,
             List<Feed> outputs,
             Supplier<List<String>> peerSupplier,
-            LostRecordHandler lostRecordHandler) {
+            LostRecordHandler lostRecordHandler,
+            Supplier<LostRecordHandler.StoredRecord> recordDescriber) {
+        this.recordDescriber = recordDescriber;
         this.endpoint = endpoint;
         this.id = id;
         timeout = new TransferTimeout(endpoint);
@@ -144,7 +147,9 @@ final class OutputRepairer {
     }
 
     private long requestRepair(Span lostSpan) {
-        return isRecord() ? lostRecordHandler.requestRepair(query.getEntry(), lostSpan) : lostSpan.to();
+        return isRecord()
+                ? lostRecordHandler.requestRepair(query.getEntry(), lostSpan, recordDescriber.get())
+                : lostSpan.to();
     }
 
     private boolean isRecord() {

@@ -79,7 +79,13 @@ final class StageReplica implements MemoryGuard.Replica {
         capturer = new StateCapturer(lifecycle, loader, output, checkpoints);
         recovery = new ReplicaRecovery(endpoint, query, id, checkpoint != null);
         repairer = new OutputRepairer(
-                endpoint, query, id, output.getFeeds(), recovery::listPeers, services.lostRecordHandler());
+                endpoint,
+                query,
+                id,
+                output.getFeeds(),
+                recovery::listPeers,
+                services.lostRecordHandler(),
+                this::describeRecord);
 
         // A replica claims to get input only once a producer has confirmed it.
         output.announceAbsence();
@@ -266,6 +272,15 @@ final class StageReplica implements MemoryGuard.Replica {
                 this::isClosed,
                 time -> repairer.findLostEnd(partition, time),
                 this::onFailure);
+    }
+
+    private LostRecordHandler.StoredRecord describeRecord() {
+        Feed feed = output.getFeeds().getFirst();
+        return new LostRecordHandler.StoredRecord(
+                new Span(feed.getRetainedFrom(), feed.getStableFrontier()),
+                feed.findDamagedSpans(feed.getRetainedFrom(), Timestamps.END),
+                getDigest().getValue(),
+                lifecycle.getStableFrontier());
     }
 
     private void pollRun(StageRun run) {

@@ -70,8 +70,7 @@ public final class ClusterNode {
         this.tokens = new TokenService(endpoint, catalog);
         this.restoreTokens = new RestoreTokens(endpoint, catalog);
         this.ingest = new IngestService(endpoint, catalog, topology);
-        this.fragments =
-                new FragmentHost(endpoint, catalog, ingest, new RecordRecomputer(endpoint.scheduler(), catalog));
+        this.fragments = new FragmentHost(endpoint, catalog, ingest, new RecordRecomputer(endpoint, catalog));
     }
 
     /** Recovers the rest of the node's state and starts serving. Call it once. */

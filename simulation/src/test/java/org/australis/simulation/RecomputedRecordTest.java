@@ -12,11 +12,13 @@ import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.RecordEndEntry;
+import org.australis.catalog.metadata.RepairStreamsEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.io.Capacities;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.LostRecordHandler;
 import org.australis.node.admin.RecordRecomputer;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
@@ -24,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damages the same block in every replica of a record whose input is retained. */
 class RecomputedRecordTest {
@@ -70,6 +71,7 @@ class RecomputedRecordTest {
         createQuery(2);
         sendSeconds(60);
         List<String> replicas = script.cluster.listReplicas("q", -1);
+        long queryId = script.cluster.getCatalog().get(QueryEntry.KIND, "q").id();
         script.cluster.executeSql(
                 isReplaced ? "CREATE OR REPLACE QUERY q AS " + WINDOW_COUNTS + " HAVING COUNT(*) > 2" : "DROP QUERY q");
         script.world.runFor(15 * SECOND);
@@ -78,7 +80,7 @@ class RecomputedRecordTest {
                 script.world.getProcess(node).getEnvironment().storage().delete("fragments");
                 script.world.getProcess(node).restart();
             } else {
-                damageRecord(node, 0.5);
+                damageRecord(node, queryId, 0.5);
             }
         }
 
@@ -115,10 +117,58 @@ class RecomputedRecordTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N248", withExceptions = AssertionError.class)
     void lostBlockOfAQueryThatAnEarlierReleaseDroppedIsRecomputedBesideAnotherStream() {
         assertThat(readDamagedRecordWithoutStoredEnd(CREATE_EARLY_STREAM).getStableRows())
                 .hasSize(30);
+    }
+
+    /** The second stream has one row, in the lost first block, so only the digest of the checkpoint tells whether the query has read it. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void digestDecidesWhichStreamsAnEarlierReleaseHasRead(boolean isReadByQuery, boolean isLaterVersion) {
+        List<String> expectedValues = dropQueryBesideSecondStream(
+                isReadByQuery, isLaterVersion, new ScriptedCluster.Reading(isLaterVersion ? 21 : 0, 0));
+
+        damageRecord(0);
+
+        assertThat(readRecordToItsEnd().formatStableValues()).hasSize(30).isEqualTo(expectedValues);
+        script.world.runFor(15 * SECOND);
+        assertThat(listRepairs()).isEmpty();
+        assertThat(script.cluster.getCatalog().list(RepairStreamsEntry.KIND)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void intactBlocksDecideWhichStreamsAnEarlierReleaseHasRead(boolean isReadByQuery) {
+        List<String> expectedValues = dropQueryBesideSecondStream(
+                isReadByQuery, false, new ScriptedCluster.Reading(0, 0), new ScriptedCluster.Reading(58, 0));
+
+        deleteCheckpoints();
+        damageRecord(0);
+
+        assertThat(readRecordToItsEnd().formatStableValues()).hasSize(30).isEqualTo(expectedValues);
+    }
+
+    @Test
+    void erasedRecordOfAnEarlierReleaseIsRecomputedIfTheOtherStreamChangesNoRow() {
+        List<String> expectedValues = dropQueryBesideSecondStream(true, false);
+
+        eraseRecordNodes();
+
+        assertThat(readRecordToItsEnd().formatStableValues()).hasSize(30).isEqualTo(expectedValues);
+    }
+
+    /** Both histories leave the same catalog and input, and have delivered different rows. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void erasedRecordOfAnEarlierReleaseIsAGapIfNothingTellsItsStreams(boolean isReadByQuery) {
+        dropQueryBesideSecondStream(isReadByQuery, false, new ScriptedCluster.Reading(0, 0));
+
+        eraseRecordNodes();
+
+        RecordReader reader = readRecordToItsEnd();
+        assertThat(reader.getFailure()).containsPattern("has a gap.*retained from 1970");
+        assertThat(reader.getStableRows()).isEmpty();
     }
 
     @Test
@@ -204,11 +254,14 @@ class RecomputedRecordTest {
 
         VersionSpan span = script.cluster.getCatalog().get(QueryEntry.KIND, "q").span();
         assertThat(readGapEnd()).isEqualTo(span.from());
-        RecordRecomputer recomputer = new RecordRecomputer(
-                script.world.getProcess("r1-n1").getEnvironment().scheduler(),
-                (ReplicatedCatalog) script.cluster.getNode("r1-n1").getCatalog());
+        RecordRecomputer recomputer =
+                new RecordRecomputer(script.cluster.createClient("operator", "r1"), (ReplicatedCatalog)
+                        script.cluster.getNode("r1-n1").getCatalog());
         QueryEntry endedVersion = script.cluster.getCatalog().get(QueryEntry.KIND, span.predecessor());
-        assertThat(recomputer.requestRepair(endedVersion, new Span(0, Timestamps.END)))
+        assertThat(recomputer.requestRepair(
+                        endedVersion,
+                        new Span(0, Timestamps.END),
+                        new LostRecordHandler.StoredRecord(new Span(0, span.from()), List.of(), 0, 0)))
                 .isEqualTo(span.from());
     }
 
@@ -288,12 +341,7 @@ class RecomputedRecordTest {
         createQuery(2);
         sendSeconds(60);
         script.cluster.executeSql("DROP QUERY q");
-        script.world.runFor(15 * SECOND);
-        Transaction transaction = Transaction.create();
-        transaction.delete(
-                RecordEndEntry.KIND,
-                RecordEndEntry.formatName(script.cluster.getCatalog().get(QueryEntry.KIND, "q")));
-        script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(transaction));
+        deleteRecordEnds();
         if (!laterStatement.isEmpty()) {
             script.cluster.executeSql(laterStatement);
         }
@@ -305,6 +353,64 @@ class RecomputedRecordTest {
         return reader;
     }
 
+    /** Returns the values that the query has delivered. The second stream is created before any input, or after the drop. */
+    private List<String> dropQueryBesideSecondStream(
+            boolean isReadByQuery, boolean isLaterVersion, ScriptedCluster.Reading... readings) {
+        createQuery(2);
+        if (isReadByQuery) {
+            script.cluster.executeSql(CREATE_EARLY_STREAM);
+            script.startSource(READINGS, 2);
+        }
+        int laterStart = isLaterVersion ? 20 : 0;
+        if (isLaterVersion) {
+            sendSeconds(laterStart);
+            if (isReadByQuery) {
+                script.commitSegment(2, 0, laterStart);
+            }
+            script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (boundary = '1970-01-01T00:00:20Z') AS "
+                    + WINDOW_COUNTS + " HAVING COUNT(*) > 1");
+        }
+        if (isReadByQuery) {
+            script.commitSegment(2, laterStart, 60, readings);
+        }
+        sendSeconds(60 - laterStart);
+        script.cluster.executeSql("DROP QUERY q");
+        List<String> values = readRecordToItsEnd().formatStableValues();
+        deleteRecordEnds();
+        if (!isReadByQuery) {
+            script.cluster.executeSql(CREATE_EARLY_STREAM);
+            script.startSource(READINGS, 2);
+            script.commitSegment(2, 0, 60, readings);
+        }
+        script.world.runFor(10 * SECOND);
+        return values;
+    }
+
+    private RecordReader readRecordToItsEnd() {
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runUntil(() -> !reader.getFailure().isEmpty(), 60 * SECOND);
+        return reader;
+    }
+
+    /** Leaves the catalog as an earlier release does. */
+    private void deleteRecordEnds() {
+        script.world.runFor(15 * SECOND);
+        Transaction transaction = Transaction.create();
+        script.cluster
+                .getCatalog()
+                .list(QueryEntry.KIND)
+                .forEach(version -> transaction.delete(RecordEndEntry.KIND, RecordEndEntry.formatName(version)));
+        script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(transaction));
+    }
+
+    private void deleteCheckpoints() {
+        for (String node : script.cluster.listReplicas("q", -1)) {
+            script.world.getProcess(node).getDisk().listFiles().stream()
+                    .filter(path -> path.startsWith("fragments/") && path.endsWith("/checkpoint"))
+                    .forEach(script.world.getProcess(node).getEnvironment().storage()::delete);
+        }
+    }
+
     private void createQuery(int replicaCount) {
         script.createStream(READINGS, 1);
         script.createQuery("q", "replicas = " + replicaCount, WINDOW_COUNTS);
@@ -312,13 +418,14 @@ class RecomputedRecordTest {
 
     /** Flips one bit at {@code fraction} of the first file of each replica, after its first 64 bytes. */
     private void damageRecord(double fraction) {
-        script.cluster.listReplicas("q", -1).forEach(node -> damageRecord(node, fraction));
+        long queryId = script.cluster.getCatalog().get(QueryEntry.KIND, "q").id();
+        script.cluster.listReplicas("q", -1).forEach(node -> damageRecord(node, queryId, fraction));
     }
 
-    private void damageRecord(String node, double fraction) {
+    private void damageRecord(String node, long queryId, double fraction) {
         SimulatedDisk disk = script.world.getProcess(node).getDisk();
         String path = disk.listFiles().stream()
-                .filter(name -> name.startsWith("fragments/") && name.contains("/output-0/stable/"))
+                .filter(name -> name.startsWith("fragments/" + queryId + "-") && name.contains("/output-0/stable/"))
                 .findFirst()
                 .orElseThrow();
         disk.corruptFile(path, Math.max(64, (long) (fraction * disk.getFileSize(path))));

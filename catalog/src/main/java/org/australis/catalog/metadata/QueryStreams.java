@@ -89,18 +89,16 @@ public record QueryStreams(List<Scan> scans) {
         if (repair == null || query.continuesFailedVersion()) {
             return null;
         }
+        RepairStreamsEntry repairStreams = RepairStreamsEntry.find(snapshot, query);
         RecordEndEntry recordEnd = RecordEndEntry.findByVersionId(snapshot, repair.versionId());
-        if (recordEnd == null
-                && snapshot.list(QueryEntry.KIND).stream()
-                        .noneMatch(version -> version.id() == repair.versionId() && !version.holdsInput(snapshot))) {
+        List<Integer> streamCounts = repairStreams != null
+                ? repairStreams.streamCounts()
+                : recordEnd != null ? recordEnd.streamCounts() : null;
+        if (streamCounts == null) {
             return null;
         }
-        // Without a stored count, a repair is created only if the first stream is enough.
         return snapshot.get(TableEntry.KIND, query.plan().scans().get(scanIndex).table()).streams().stream()
-                .limit(
-                        recordEnd == null
-                                ? 1
-                                : Math.max(1, recordEnd.streamCounts().get(scanIndex)))
+                .limit(streamCounts.get(scanIndex))
                 .map(TableEntry.Stream::name)
                 .collect(Collectors.toSet());
     }

@@ -94,10 +94,10 @@ final class BlockFiles {
         return end;
     }
 
-    /** Continues at {@code time}. The span from the previous end is damaged. */
+    /** Continues at {@code time}. What the recovered blocks lack of the span from the previous end is damaged. */
     void appendGap(long time) {
         closeActiveFile();
-        damagedSpans.add(end, time);
+        recoveredSpans.findGaps(end, time).forEach(gap -> damagedSpans.add(gap.from(), gap.to()));
         end = time;
     }
 

@@ -16,6 +16,7 @@ import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
+import org.australis.catalog.metadata.RepairStreamsEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
@@ -175,8 +176,11 @@ public final class DeployedQuery {
                         .toList();
     }
 
+    /** Returns the repairs whose output belongs to the record. */
     public List<QueryEntry> listRepairs() {
-        return entry.listRepairs(catalog.getSnapshot());
+        return entry.listRepairs(catalog.getSnapshot()).stream()
+                .filter(repair -> !RepairStreamsEntry.isTrialRepair(catalog.getSnapshot(), repair))
+                .toList();
     }
 
     /** Returns the ids of {@link #listRepairs}, and those of the repairs of each continuation among them. */

@@ -43,7 +43,7 @@ final class CatalogDraft implements SqlCatalog {
         lastQueryId = Math.max(schema == null ? 0 : schema.lastQueryId(), processStartTime / Timestamps.MILLISECOND);
     }
 
-    CatalogSnapshot getSnapshot() {
+    CatalogState getSnapshot() {
         return state;
     }
 

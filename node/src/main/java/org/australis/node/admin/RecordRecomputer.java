@@ -1,24 +1,25 @@
 package org.australis.node.admin;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.RecordEndEntry;
+import org.australis.catalog.metadata.RepairStreamsEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.io.Futures;
-import org.australis.core.io.Scheduler;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.LostRecordHandler;
-import org.australis.engine.plan.QueryPlan;
+import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,26 +31,41 @@ import org.slf4j.LoggerFactory;
 public final class RecordRecomputer implements LostRecordHandler {
     private static final Logger LOG = LoggerFactory.getLogger(RecordRecomputer.class);
 
+    private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final DraftCommitter committer;
+    private final Map<Long, StreamCountSearch> searchesByVersionId = new HashMap<>();
     private boolean isCommitting;
 
-    public RecordRecomputer(Scheduler scheduler, ReplicatedCatalog catalog) {
+    public RecordRecomputer(Endpoint endpoint, ReplicatedCatalog catalog) {
+        this.endpoint = endpoint;
         this.catalog = catalog;
-        committer = new DraftCommitter(catalog, scheduler);
+        committer = new DraftCommitter(catalog, endpoint.scheduler());
     }
 
     @Override
-    public long requestRepair(QueryEntry version, Span lostSpan) {
+    public long requestRepair(QueryEntry version, Span lostSpan, StoredRecord stored) {
         if (isLostRepair(catalog.getSnapshot(), version, lostSpan)) {
             // The replicas of the record then request another one.
             deleteRepair(version);
             return lostSpan.from();
         }
         Span span = findRecomputableSpan(new CatalogDraft(catalog.getSnapshot()), version, lostSpan);
-        if (span != null) {
+        if (span != null && !RecordEndEntry.lacksStreamCounts(catalog.getSnapshot(), version)) {
             tryCommit(version, draft -> putRepair(draft, version, lostSpan));
             return span.from();
+        }
+        if (span != null) {
+            StreamCountSearch search = findOrStartSearch(version, stored);
+            List<Integer> streamCounts = search.getStreamCounts();
+            if (streamCounts != null) {
+                tryCommit(
+                        version,
+                        draft -> putRepair(draft, version, lostSpan, new RepairStreamsEntry(streamCounts, false)));
+            }
+            if (streamCounts != null || !search.isFinished()) {
+                return span.from();
+            }
         }
         // A later version serves the output after the boundary.
         return Math.clamp(version.span().to(), lostSpan.from(), lostSpan.to());
@@ -73,6 +89,19 @@ public final class RecordRecomputer implements LostRecordHandler {
                 && lostSpan.to() > entry.span().from();
     }
 
+    private StreamCountSearch findOrStartSearch(QueryEntry version, StoredRecord stored) {
+        StreamCountSearch search = searchesByVersionId.get(version.id());
+        if (search == null || !search.isValidFor(stored)) {
+            if (search != null) {
+                search.cancel();
+            }
+            search = new StreamCountSearch(endpoint, catalog, committer, version, stored);
+            searchesByVersionId.put(version.id(), search);
+            search.start();
+        }
+        return search;
+    }
+
     private void tryCommit(QueryEntry entry, Consumer<CatalogDraft> editor) {
         if (isCommitting) {
             return;
@@ -90,15 +119,27 @@ public final class RecordRecomputer implements LostRecordHandler {
                 });
     }
 
-    static void putRepair(CatalogDraft draft, QueryEntry requestedVersion, Span lostSpan) {
+    static void putRepair(CatalogDraft draft, QueryEntry version, Span lostSpan) {
+        putRepair(draft, version, lostSpan, null);
+    }
+
+    private static void putRepair(
+            CatalogDraft draft, QueryEntry requestedVersion, Span lostSpan, @Nullable RepairStreamsEntry streams) {
         QueryEntry version = draft.getSnapshot().find(QueryEntry.KIND, requestedVersion.name());
         if (version == null || version.id() != requestedVersion.id()) {
             return;
         }
         Span span = findRecomputableSpan(draft, version, lostSpan);
-        if (span == null) {
-            return;
+        if (span != null && (streams != null || !RecordEndEntry.lacksStreamCounts(draft.getSnapshot(), version))) {
+            putRepairEntries(draft, version, span, streams);
+            LOG.warn("Recomputing {} of query {}, of which no replica has an intact copy", span, version.name());
         }
+    }
+
+    /** Puts a repair of exactly {@code span} and returns it. Without {@code streams}, it reads those that the catalog has for {@code version}. */
+    static QueryEntry putRepairEntries(
+            CatalogDraft draft, QueryEntry version, Span span, @Nullable RepairStreamsEntry streams) {
+        version.plan().scans().forEach(scan -> draft.requireUnchanged(TrimLimitEntry.KIND, scan.table()));
         // A concurrent new stream can end the version, or start within the span.
         draft.requireUnchanged(QueryEntry.KIND, version.name());
         version.plan().scans().forEach(scan -> draft.requireUnchanged(TableEntry.KIND, scan.table()));
@@ -127,7 +168,10 @@ public final class RecordRecomputer implements LostRecordHandler {
                         "", VersionPlanner.computeInputFrom(version.plan(), span.from()), span.from(), span.to(), true),
                 new QueryEntry.Repair(version.id()));
         draft.putCompanionEntry(QueryEntry.KIND, repair.name(), repair);
-        LOG.warn("Recomputing {} of query {}, of which no replica has an intact copy", span, version.name());
+        if (streams != null) {
+            draft.putCompanionEntry(RepairStreamsEntry.KIND, RepairStreamsEntry.formatName(repair), streams);
+        }
+        return repair;
     }
 
     /** Returns the time from which the retained input yields the record of {@code version}, or {@code Timestamps.END}. */
@@ -144,47 +188,19 @@ public final class RecordRecomputer implements LostRecordHandler {
 
     /** Returns the first part of {@code lostSpan} that is in the record, has no repair yet and can be computed exactly. */
     private static @Nullable Span findRecomputableSpan(CatalogDraft draft, QueryEntry version, Span lostSpan) {
-        if ((version.isRepair() && !version.continuesFailedVersion())
-                || !hasKnownStreams(draft.getSnapshot(), version, lostSpan.to())) {
+        if (version.isRepair() && !version.continuesFailedVersion()) {
             return null;
         }
-        version.plan().scans().forEach(scan -> draft.requireUnchanged(TrimLimitEntry.KIND, scan.table()));
         long from = Math.max(lostSpan.from(), findEarliestTime(draft.getSnapshot(), version));
         long to = Math.min(lostSpan.to(), version.span().to());
         if (from >= to) {
             return null;
         }
         SpanSet repairSpans = new SpanSet();
-        version.listRepairs(draft.getSnapshot())
+        version.listRepairs(draft.getSnapshot()).stream()
+                .filter(repair -> !RepairStreamsEntry.isTrialRepair(draft.getSnapshot(), repair))
                 .forEach(repair ->
                         repairSpans.add(repair.span().from(), repair.span().to()));
         return repairSpans.findGaps(from, to).stream().findFirst().orElse(null);
-    }
-
-    /**
-     * Returns whether it is certain which streams the output before {@code to} has read. An earlier release did not store that when it
-     * stopped a version. Output of one table that ends at a finite time has read its first stream, but any other may be later.
-     */
-    private static boolean hasKnownStreams(CatalogSnapshot snapshot, QueryEntry version, long to) {
-        if (!RecordEndEntry.lacksStreamCounts(snapshot, version)) {
-            return true;
-        }
-        long end = Math.min(to, version.span().to());
-        List<String> tables = version.plan().scans().stream()
-                .map(QueryPlan.Scan::table)
-                .distinct()
-                .toList();
-        if (end == Timestamps.END || tables.size() != 1) {
-            return false;
-        }
-        List<TableEntry.Stream> streamsBeforeEnd = QueryStreams.find(snapshot, version).scans().stream()
-                .flatMap(scan -> scan.streams().stream())
-                .filter(stream -> stream.start() < end)
-                .distinct()
-                .toList();
-        return !streamsBeforeEnd.isEmpty()
-                && streamsBeforeEnd.equals(snapshot.get(TableEntry.KIND, tables.getFirst())
-                        .streams()
-                        .subList(0, 1));
     }
 }

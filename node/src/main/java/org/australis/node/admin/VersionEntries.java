@@ -7,6 +7,7 @@ import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.RecordEndEntry;
+import org.australis.catalog.metadata.RepairStreamsEntry;
 
 /** The catalog entries that belong to one version of a query. */
 final class VersionEntries {
@@ -20,5 +21,8 @@ final class VersionEntries {
         deleter.accept(DrainEntry.KIND, Long.toString(version.id()));
         deleter.accept(PlanCheckEntry.KIND, PlanCheckEntry.formatName(version));
         deleter.accept(RecordEndEntry.KIND, RecordEndEntry.formatName(version));
+        if (RepairStreamsEntry.find(snapshot, version) != null) {
+            deleter.accept(RepairStreamsEntry.KIND, RepairStreamsEntry.formatName(version));
+        }
     }
 }

@@ -68,7 +68,7 @@ public final class RecordReader implements SessionHandler {
         }
     }
 
-    RecordReader(Endpoint endpoint, List<QueryEntry> versions, Span span, int readerCount) {
+    public RecordReader(Endpoint endpoint, List<QueryEntry> versions, Span span, int readerCount) {
         this.endpoint = endpoint;
         this.versions = versions;
         end = span.to();
