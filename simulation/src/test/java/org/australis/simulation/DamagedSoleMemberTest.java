@@ -1,6 +1,7 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.concurrent.CompletableFuture;
@@ -87,6 +88,17 @@ class DamagedSoleMemberTest {
                 .isEqualTo(IntStream.range(0, 10)
                         .mapToObj(second -> "[" + (double) second + "]")
                         .toList());
+    }
+
+    @Test
+    void resendOfIntactRowsBeforeTheDamageIsCompared() {
+        createQuery();
+        script.world.runFor(60 * SECOND);
+
+        script.commitSegment(1, 2, 3, new ScriptedCluster.Reading(2, 2));
+
+        assertThatThrownBy(() -> script.commitSegment(1, 2, 3, new ScriptedCluster.Reading(2, 7)))
+                .hasMessageContaining("other rows are already committed");
     }
 
     @Test

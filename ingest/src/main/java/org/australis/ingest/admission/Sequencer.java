@@ -165,7 +165,10 @@ public final class Sequencer {
         if (part.from() >= part.to()) {
             return null;
         }
-        long retainedFrom = store.getLog().getRetainedFrom();
+        // Rows before a damaged entry may be intact.
+        long retainedFrom = store.getView().hasAllRows(part.from(), part.to())
+                ? part.from()
+                : store.getLog().getRetainedFrom();
         Optional<Boolean> isTrimmedPartEqual = compareTrimmedPart(
                 source, streams, new StreamSpan(part.streams(), part.from(), Math.min(part.to(), retainedFrom)));
         part = new StreamSpan(part.streams(), Math.max(part.from(), retainedFrom), part.to());
@@ -179,14 +182,14 @@ public final class Sequencer {
         return isTrimmedPartEqual.isPresent()
                 ? null
                 : createError(
-                        member.isHistoryComplete()
+                        member.isHistoryComplete() && store.getView().hasAnalyzedGaps()
                                 ? AustralisException.Code.TRIMMED
                                 : AustralisException.Code.UNAVAILABLE,
                         segment,
                         streams.getFirst(),
                         "its span is committed, so continue at its end; but its rows before "
                                 + Timestamps.format(retainedFrom)
-                                + " could not be compared with the committed ones, which are no longer retained");
+                                + " could not be compared with the committed ones, which are trimmed or damaged");
     }
 
     /** Returns whether the rows of a part before the retained ones are equal, or empty if that is unknown. */

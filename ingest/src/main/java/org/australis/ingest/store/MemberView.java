@@ -97,6 +97,12 @@ public final class MemberView implements PartitionView {
         return Math.max(from, intactSpans.findSpan(from).from());
     }
 
+    /** Returns whether the log has all rows of {@code [from, to)}, which may be before a gap. */
+    public boolean hasAllRows(long from, long to) {
+        Span intact = intactSpans.findSpan(from);
+        return from >= intact.from() && to <= intact.to();
+    }
+
     /** Finds out which rows before the gaps of the log can be read. Call it once no holder can fill them. */
     public void analyzeGaps() {
         intactSpans.analyzeGaps();
@@ -214,8 +220,7 @@ public final class MemberView implements PartitionView {
     }
 
     private void requireRetained(long from, long to) {
-        Span intact = intactSpans.findSpan(from);
-        if (from < intact.from() || to > intact.to()) {
+        if (!hasAllRows(from, to)) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
                     "cannot read " + new Span(from, to) + ": this member lacks rows before "

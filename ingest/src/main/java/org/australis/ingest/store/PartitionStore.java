@@ -309,9 +309,9 @@ public final class PartitionStore {
                         || offers.getLog().hasDamagedTail(0));
     }
 
-    /** Returns whether the log has the same rows in {@code part} as {@code segment} has. */
+    /** Returns whether the log has the same rows in {@code part} as {@code segment} has. It must hold all rows of {@code part}. */
     public boolean hasEqualRows(StreamSpan part, SegmentRows segment) {
-        return rows.hasEqualRows(log.getContiguousStart(), part, segment.segment(), segment::rows, getColumns());
+        return rows.hasEqualRows(0, part, segment.segment(), segment::rows, getColumns());
     }
 
     /** Like {@link #hasEqualRows} for a part before the retained rows. The result is empty if the digests cannot tell. */

@@ -278,7 +278,8 @@ final class SourceReader implements SessionHandler {
         String rows = "the rows of table " + source.partition().table() + " in region "
                 + source.partition().region() + " at " + Timestamps.format(receivedEnd);
         if (!trimmedMembers.isEmpty() && trimmedMembers.containsAll(input.listMembers(source.partition()))) {
-            failure = new AustralisException(AustralisException.Code.NOT_FOUND, rows + " are no longer retained");
+            failure = new AustralisException(
+                    AustralisException.Code.NOT_FOUND, rows + " have been trimmed, or are damaged on every member");
         } else if (endpoint.monotonicNanos() - firstFailureNanos
                 >= endpoint.timeouts().sessionTimeoutNanos()) {
             failure = new AustralisException(
