@@ -60,9 +60,9 @@ final class FileDownloader {
                     return index > 0 && !knownHash.isEmpty() && known.version().equals(file.version())
                             ? knownHash
                             : storeBlock(
-                                    sessions.callNode(
+                                    sessions.readBlock(
                                             node,
-                                            BackupMethods.READ_BLOCK,
+                                            file.path(),
                                             new BlockRequest(sessions.getId(), file.id(), index, knownHash)),
                                     knownHash);
                 }));

@@ -38,6 +38,7 @@ final class FileVerifier {
                 .collect(Collectors.toSet());
         Set<String> refusedPaths = new TreeSet<>();
         Set<String> logDirectories = new HashSet<>();
+        String advice = "";
         for (FragmentStatus replica : replicas) {
             String directory = new FragmentId(replica.queryId(), replica.stage(), replica.partition()).toDirectory()
                     + "/output-0/stable";
@@ -46,9 +47,12 @@ final class FileVerifier {
             List<Span> lostSpans = findLostSpans(replica, findIntactSpans(logFiles, damagedFiles));
             // A gap without a damaged file may be permanent. A replica with known damage is selected again only if all
             // have damage.
-            if (!lostSpans.isEmpty()
-                    && ((logFiles.stream().anyMatch(damagedFiles::contains) && !faults.hasDamage(node, directory))
-                            || isInPreviousBackup(directory, lostSpans))) {
+            if (!lostSpans.isEmpty() && isInPreviousBackup(directory, lostSpans)) {
+                refusedPaths.add(directory + "/");
+                advice = "; the previous backup has those rows, so use another directory if no replica can repair them";
+            } else if (!lostSpans.isEmpty()
+                    && logFiles.stream().anyMatch(damagedFiles::contains)
+                    && !faults.hasDamage(node, directory)) {
                 refusedPaths.add(directory + "/");
             }
         }
@@ -60,7 +64,7 @@ final class FileVerifier {
                 .forEach(refusedPaths::add);
         if (!refusedPaths.isEmpty()) {
             refusedPaths.forEach(path -> faults.recordDamage(node, path));
-            throw BackupMethods.createRetryError(node + " has damage in " + String.join(", ", refusedPaths));
+            throw BackupMethods.createRetryError(node + " has damage in " + String.join(", ", refusedPaths) + advice);
         }
     }
 

@@ -60,6 +60,18 @@ final class NodeSessions implements AutoCloseable {
         }
     }
 
+    /** A failure, as at an unreadable sector, makes the next attempts prefer another copy of the file at {@code path}. */
+    BackupMethods.Block readBlock(String node, String path, BackupMethods.BlockRequest request) {
+        try {
+            return callNode(node, BackupMethods.READ_BLOCK, request);
+        } catch (AustralisException exception) {
+            if (!Thread.currentThread().isInterrupted()) {
+                faults.recordFailedRead(node, path);
+            }
+            throw exception;
+        }
+    }
+
     /** A node that does not get the call closes its session after a timeout. */
     void closeSession(String node) {
         if (reportsByNode.remove(node) != null) {

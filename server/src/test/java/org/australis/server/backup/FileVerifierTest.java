@@ -81,7 +81,8 @@ class FileVerifierTest {
                 isEmpty ? List.of(new StoredFile(DIRECTORY + SEALED_NAME, 0, "", List.of())) : List.of();
 
         for (int attempt = 0; attempt < 3; attempt++) {
-            assertThatThrownBy(() -> verifyFiles(previous, files)).hasMessageContaining(DIRECTORY);
+            assertThatThrownBy(() -> verifyFiles(previous, files))
+                    .hasMessageContainingAll(DIRECTORY, "use another directory");
         }
     }
 
