@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
 import org.australis.lab.cluster.LocalCluster;
+import org.australis.protocol.security.Role;
 import org.australis.runtime.ClusterDirectory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,25 @@ class ClusterCommandTest {
         try (AustralisClient client = AustralisClient.connect(new ClusterDirectory(directory), "r03")) {
             assertThat(client.describeTable("events").definition().name()).isEqualTo("events");
         }
+    }
+
+    @Test
+    void startsAlthoughTheAdminTokenIsRevoked() throws IOException {
+        String command = "up --regions 1 --nodes-per-region 1 --wan off";
+        assertSucceeds(command);
+        ClusterDirectory clusterDirectory = new ClusterDirectory(directory);
+        String token;
+        try (AustralisClient client = AustralisClient.connect(clusterDirectory, "r01")) {
+            token = client.createToken("operator", Role.ADMIN, List.of());
+        }
+        try (AustralisClient client = AustralisClient.connect(clusterDirectory, "r01", "client", token)) {
+            client.revokeToken("admin");
+        }
+        assertSucceeds("down");
+
+        assertSucceeds(command);
+
+        assertThat(listProcesses()).hasSize(1);
     }
 
     @Test

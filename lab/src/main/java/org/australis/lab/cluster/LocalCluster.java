@@ -201,7 +201,11 @@ public final class LocalCluster implements AutoCloseable {
                     .toList();
             return unreadyNodes.isEmpty() ? "" : "these nodes are not ready: " + String.join(", ", unreadyNodes);
         } catch (AustralisException exception) {
-            return "the status request failed: " + exception.getMessage();
+            // Only a node that has the catalog refuses a revoked admin.token, and another token can then use the
+            // cluster.
+            return exception.code() == AustralisException.Code.UNAUTHORIZED
+                    ? ""
+                    : "the status request failed: " + exception.getMessage();
         }
     }
 
