@@ -18,14 +18,14 @@ final class FeedLimit {
 
     private FeedLimit() {}
 
-    /** Throws LIMIT_EXCEEDED if {@code plan} on {@code stages} adds feeds to a node that then has too many. */
-    static void checkQuery(QueryPlan plan, List<StageAssignment> stages, CatalogSnapshot snapshot) {
+    /** Throws LIMIT_EXCEEDED if {@code plan} on {@code stages} adds feeds to a node that then has too many. The version of query {@code name} that it replaces does not count, so both can briefly have up to twice the limit. */
+    static void checkQuery(String name, QueryPlan plan, List<StageAssignment> stages, CatalogSnapshot snapshot) {
         Map<String, Integer> countsByNode = countFeeds(plan, stages);
         if (countsByNode.isEmpty()) {
             return;
         }
         for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
-            if (query.holdsInput(snapshot)) {
+            if (query.holdsInput(snapshot) && !query.name().equals(name)) {
                 countFeeds(query.plan(), query.stages())
                         .forEach((node, count) -> countsByNode.computeIfPresent(node, (_, total) -> total + count));
             }

@@ -102,7 +102,7 @@ final class QueryCreator {
             ReferenceMemory.checkQuery(plan, draft.getSnapshot());
             long start = inputTimes.resolveStart(startOption, plan, draft);
             QueryPlacer.Assignment assignment = placeQuery(plan, options);
-            FeedLimit.checkQuery(plan, assignment.stages(), draft.getSnapshot());
+            FeedLimit.checkQuery(statement.name(), plan, assignment.stages(), draft.getSnapshot());
             return new QueryEntry(
                     draft.allocateQueryId(),
                     statement.name(),

@@ -36,6 +36,15 @@ class FeedLimitTest {
         assertThat(cluster.listFirstColumn("SHOW QUERIES")).containsExactly("q1");
     }
 
+    @Test
+    void queryNearTheLimitCanBeReplaced() {
+        cluster.executeSql(formatQuery("q", 30));
+
+        cluster.executeSql(formatQuery("q", 29).replace("CREATE", "CREATE OR REPLACE"));
+
+        assertThat(cluster.listFirstColumn("SHOW QUERIES")).hasSize(2).contains("q");
+    }
+
     private static String formatQuery(String name, int parallelism) {
         return "CREATE QUERY " + name + " WITH (parallelism = " + parallelism + ") AS SELECT window_end, max_id,"
                 + " COUNT(*) AS cell_count FROM TABLE(TUMBLE(TABLE cells, DESCRIPTOR(ts), INTERVAL '2' SECOND))"
