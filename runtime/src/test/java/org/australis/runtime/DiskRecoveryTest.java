@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Storage;
@@ -33,6 +34,7 @@ class DiskRecoveryTest {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final FaultyDisk disk = new FaultyDisk();
     private WriteBehindStorage storage;
+    private final AtomicReference<Long> frozenNanos = new AtomicReference<>();
     private volatile boolean isClockFast;
 
     @BeforeEach
@@ -104,6 +106,25 @@ class DiskRecoveryTest {
         assertThat(root.resolve("new")).hasSize(1 << 19);
     }
 
+    /** The clock stands still, so a longer timeout would never expire. */
+    @Test
+    void appendToAFullQueueWaitsForAStalledDiskForAtMostTenSeconds() {
+        long startNanos = new SystemClock().monotonicNanos();
+        frozenNanos.set(startNanos);
+        disk.stall();
+        Storage.File file = storage.open("new");
+        file.append(new byte[1 << 19], 0, 1 << 19);
+        while (!disk.hasStalledCall()) {
+            LockSupport.parkNanos(1_000_000);
+        }
+        frozenNanos.set(startNanos + 10 * Timestamps.SECOND);
+
+        assertThat(CompletableFuture.runAsync(() -> file.append(new byte[1 << 20], 0, 1 << 20)))
+                .failsWithin(60, TimeUnit.SECONDS)
+                .withThrowableThat()
+                .withMessageContaining("completed no write");
+    }
+
     @Test
     void stalledAppendToANearlyFullDiskContinuesInTheBackground() throws InterruptedException {
         Storage.File file = storage.open("new");
@@ -169,7 +190,10 @@ class DiskRecoveryTest {
 
         @Override
         public long monotonicNanos() {
-            return clock.monotonicNanos() + offsetNanos.addAndGet(isClockFast ? 3 * Timestamps.SECOND : 0);
+            Long frozen = frozenNanos.get();
+            return frozen != null
+                    ? frozen
+                    : clock.monotonicNanos() + offsetNanos.addAndGet(isClockFast ? 3 * Timestamps.SECOND : 0);
         }
 
         @Override

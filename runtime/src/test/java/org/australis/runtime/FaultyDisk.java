@@ -24,6 +24,11 @@ final class FaultyDisk {
         resumed = new CompletableFuture<>();
     }
 
+    /** Returns whether a call waits for {@link #resume}. */
+    boolean hasStalledCall() {
+        return resumed.getNumberOfDependents() > 0;
+    }
+
     void resume() {
         resumed.complete(true);
     }
