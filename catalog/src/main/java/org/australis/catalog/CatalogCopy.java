@@ -26,6 +26,7 @@ final class CatalogCopy {
     private CatalogState visibleState;
     private long catalogId;
     private boolean compactionRequired;
+    private boolean hasFailedWrite;
     private String divergence = "";
 
     CatalogCopy(Storage storage, Runnable receiptListener, Runnable changeListener) {
@@ -99,6 +100,17 @@ final class CatalogCopy {
         log.runWhenDurable(callback);
     }
 
+    /** Calls back once the received state is durable. Returns false instead if the disk is full. */
+    boolean tryStoreReceivedState(Runnable callback) {
+        if (hasFailedWrite) {
+            storeState(receivedState.createDelta(0));
+        }
+        if (!hasFailedWrite) {
+            log.runWhenDurable(callback);
+        }
+        return !hasFailedWrite;
+    }
+
     private void applyDelta(CatalogDelta delta) {
         CatalogState nextState = receivedState.applyDelta(delta);
         receivedState = nextState;
@@ -119,10 +131,12 @@ final class CatalogCopy {
             } else {
                 log.append(encodeRecord(delta));
             }
+            hasFailedWrite = false;
         } catch (UncheckedIOException exception) {
             // A node with a full disk must still learn of the changes that let it drain.
             LOG.warn("cannot store catalog version {}: {}", receivedState.getVersion(), exception.getMessage());
             compactionRequired = true;
+            hasFailedWrite = true;
         }
     }
 

@@ -191,6 +191,19 @@ public final class ReplicatedCatalog implements Catalog {
         return readLeaderState(timeoutNanos, this::awaitVersion);
     }
 
+    /** Like {@link #synchronize}, but fails with UNAVAILABLE if the disk is full, so that no restart undoes the snapshot. */
+    public CompletableFuture<CatalogState> synchronizeDurably(long timeoutNanos) {
+        return synchronize(timeoutNanos).thenCompose(snapshot -> {
+            CompletableFuture<CatalogState> result = new CompletableFuture<>();
+            if (!copy.tryStoreReceivedState(() -> result.complete(snapshot))) {
+                throw new AustralisException(
+                        AustralisException.Code.UNAVAILABLE,
+                        "node " + endpoint.name() + " cannot store catalog version " + snapshot.getVersion());
+            }
+            return result;
+        });
+    }
+
     /** Like {@link #synchronize}, but also completes while this node's fsyncs hang, with a state ahead of {@link #getSnapshot}. */
     public CompletableFuture<CatalogState> readCommittedState(long timeoutNanos) {
         return readLeaderState(timeoutNanos, this::awaitReceivedVersion);

@@ -1,13 +1,21 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
 import java.util.List;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Capacities;
+import org.australis.core.selection.Selection;
+import org.australis.core.time.Span;
+import org.australis.dataflow.input.committed.CommittedInput;
+import org.australis.dataflow.input.committed.CommittedReader;
 import org.australis.protocol.admin.NodeMethods.NodeState;
+import org.australis.protocol.feed.FeedState;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
@@ -188,6 +196,116 @@ class UnwritableDiskTest {
         assertThat(script.cluster.listReplicas("q", -1)).doesNotContain(preferredNode);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void queryIsStableInTheStatusWhileOneReplicaCanDeliver(int hungIndex) {
+        script.createStream(READINGS, 1);
+        script.createQuery("q", "regions = 'r2,r3'", SELECT);
+        sendSeconds(0, 5);
+        getDisk(script.cluster.listReplicas("q", -1).get(hungIndex)).hangSyncs();
+        sendSeconds(5, 20);
+
+        assertThat(script.cluster
+                        .await(script.cluster.getAdmin().getStatus("q"))
+                        .queries()
+                        .getFirst()
+                        .state())
+                .isEqualTo(FeedState.STABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void catalogIsUnavailableInTheStatusWhileOneVoterIsDownAndAnotherCannotSync(int hungIndex) {
+        List<String> voters = script.cluster.getConfig().catalogVoters();
+        getDisk(voters.get(hungIndex)).hangSyncs();
+        script.createStream(READINGS, 1);
+        script.world.runFor(20 * SECOND);
+        assertThat(script.cluster.await(script.cluster.getAdmin().getStatus("")).catalogAvailable())
+                .isTrue();
+
+        script.world.getProcess(voters.get((hungIndex + 1) % 3)).crash();
+        script.world.runFor(20 * SECOND);
+
+        assertThat(script.cluster.await(script.cluster.getAdmin().getStatus("")).catalogAvailable())
+                .isFalse();
+    }
+
+    @Test
+    void replicaThatHasHadNoInputMovesAway() {
+        script.createStream(READINGS, 1);
+        script.createQuery("q", "regions = 'r2,r3'", SELECT);
+        String node = script.cluster.listReplicas("q", -1).getLast();
+        script.world.runFor(5 * SECOND);
+
+        breakDisk(node, "full");
+        script.world.runFor(150 * SECOND);
+
+        assertThat(script.cluster.listReplicas("q", -1)).hasSize(2).doesNotContain(node);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stalled", "full"})
+    void regionWhoseOnlyNodeCannotWriteCountsAsLost(String problem) {
+        ScriptedCluster small = new ScriptedCluster(1, new Topology(3, 1, 1), Capacities.DEFAULT, "");
+        small.createStream(READINGS, 1);
+        small.createQuery("q", "regions = 'r2,r3'", SELECT);
+        small.commitSegment(1, 0, 5, new ScriptedCluster.Reading(1, 1));
+        breakDisk(small.world.getProcess("r3-n1").getDisk(), problem);
+
+        for (long minute = 0; minute < 18; minute++) {
+            small.sendSecond(1, 5 + minute);
+            small.world.runFor(60 * SECOND);
+        }
+
+        assertThat(small.cluster.listReplicas("q", -1)).containsExactlyInAnyOrder("r1-n1", "r2-n1");
+    }
+
+    @Test
+    void nodeWhoseSyncsHangReadsATableThatWasCreatedSince() {
+        getDisk("r3-n4").hangSyncs();
+        script.createStream(READINGS, 1);
+        script.commitSegment(1, 0, 5, new ScriptedCluster.Reading(1, 1));
+        script.world.runFor(SECOND);
+        TableEntry table =
+                script.cluster.getNode("r1-n1").getCatalog().getSnapshot().get(TableEntry.KIND, READINGS);
+
+        CommittedReader reader = script.cluster
+                .getNode("r3-n4")
+                .getStoredData()
+                .openTable(
+                        List.of(new CommittedInput.Source(
+                                new PartitionId(READINGS, "r1"),
+                                table.streams(),
+                                Selection.selectAll(table.definition().schema()),
+                                new Span(0, 5 * SECOND))),
+                        1);
+
+        assertThat(script.cluster
+                        .await(reader.readStep())
+                        .rowsBySource()
+                        .getFirst()
+                        .rowCount())
+                .isOne();
+    }
+
+    /** After a restart, the node would have the purged query again. */
+    @Test
+    void nodeThatCannotStoreAPurgeDoesNotConfirmIt() {
+        script.createStream(READINGS, 1);
+        script.createQuery("q", "regions = 'r2,r3'", SELECT);
+        String node = script.cluster.listReplicas("q", -1).getLast();
+        script.world.runFor(5 * SECOND);
+        getDisk(node).setCapacity(0);
+        script.cluster.executeSql("DROP QUERY q PURGE");
+        script.world.runFor(20 * SECOND);
+
+        assertThatThrownBy(() -> script.cluster.executeSql("CREATE QUERY q AS " + SELECT))
+                .hasMessageContaining("may still be served by " + node);
+
+        getDisk(node).setCapacity(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+        script.cluster.executeSql("CREATE QUERY q AS " + SELECT);
+    }
+
     /** The first node of a region is its monitor, and one whose syncs hang sees no change of the catalog. */
     @Test
     void lostReplicaIsReplacedWhileTheSyncsOfItsRegionsMonitorHang() {
@@ -205,10 +323,14 @@ class UnwritableDiskTest {
     }
 
     private void breakDisk(String node, String problem) {
+        breakDisk(getDisk(node), problem);
+    }
+
+    private static void breakDisk(SimulatedDisk disk, String problem) {
         if (problem.equals("full")) {
-            getDisk(node).setCapacity(getDisk(node).getUsedBytes());
+            disk.setCapacity(disk.getUsedBytes());
         } else {
-            getDisk(node).hangSyncs();
+            disk.hangSyncs();
         }
     }
 

@@ -19,6 +19,7 @@ import org.australis.protocol.feed.FeedState;
  * agreement among those that answer proves nothing about one that does not. See journal/bugs/N112-eviction-proof.md.
  *
  * @param newNode the replica that the fragment's replacement has added
+ * @param isMove see {@link org.australis.catalog.metadata.ReplacementEntry#move}
  * @param statuses those of the fragment's replicas that answer
  * @param previousStatuses the same one round ago
  */
@@ -26,6 +27,7 @@ record EvictionChecker(
         CatalogSnapshot snapshot,
         PlacedFragment fragment,
         String newNode,
+        boolean isMove,
         List<FragmentStatus> statuses,
         List<FragmentStatus> previousStatuses) {
     /** {@code isLost} is whether {@code node} has been unreachable for long enough to be replaced. */
@@ -51,8 +53,12 @@ record EvictionChecker(
                             || needsNoOtherCopy(node, start, keptCheckpoint)
                             || (isReadingAllInput(statuses, isKept) && isReadingAllInput(previousStatuses, isKept)));
         }
-        // A fragment that has had no input writes no checkpoint, and would keep a node draining for ever.
-        return !fragment.listReplicas().stream().allMatch(replica -> NodeEntry.isActive(snapshot, replica))
+        // A fragment that has had no input writes no checkpoint, so its move or drain would never end.
+        return (!fragment.listReplicas().stream().allMatch(replica -> NodeEntry.isActive(snapshot, replica))
+                        || (isMove
+                                && QueryFailures.read(snapshot, fragment.query())
+                                        .entries()
+                                        .isEmpty()))
                 && statuses.stream().allMatch(status -> status.stableFrontier() <= start)
                 && fragment.listReplicas().stream()
                         .allMatch(replica -> hasStatus(statuses, replica)

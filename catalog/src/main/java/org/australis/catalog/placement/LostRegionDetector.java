@@ -11,7 +11,7 @@ import org.australis.transport.Endpoint;
 
 /**
  * Finds the regions whose nodes this region's monitor must watch because they have no monitor of their own. Regions form
- * a ring in the order of their names, and a monitor probes its successors up to the first that answers.
+ * a ring in the order of their names, and a monitor probes its successors up to the first that has a node which answers and can write.
  */
 final class LostRegionDetector {
     /** A destroyed region cannot be distinguished from one that is cut off, so this is longer than an ordinary split. */
@@ -54,8 +54,8 @@ final class LostRegionDetector {
         if (index == successors.size()) {
             return CompletableFuture.completedFuture(index);
         }
-        return probe.isAnyReachable(endpoint.config().listNodeNames(successors.get(index)))
-                .thenCompose(reachable -> reachable
+        return probe.isAnyWritable(endpoint.config().listNodeNames(successors.get(index)))
+                .thenCompose(isWritable -> isWritable
                         ? CompletableFuture.completedFuture(index)
                         : isMajorityReachable()
                                 .thenCompose(majority -> majority

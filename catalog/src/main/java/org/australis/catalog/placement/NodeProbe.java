@@ -66,8 +66,8 @@ public final class NodeProbe {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    CompletableFuture<Boolean> isAnyReachable(List<String> nodeNames) {
-        return hasAnyNode(nodeNames, health -> health != Health.UNREACHABLE);
+    CompletableFuture<Boolean> isAnyWritable(List<String> nodeNames) {
+        return hasAnyNode(nodeNames, Health.WRITABLE::equals);
     }
 
     /** Probes the first node and, if it fails {@code filter}, all others at once. */

@@ -143,6 +143,7 @@ final class ReplacementPlanner {
                     snapshot,
                     fragment,
                     entry.newNode(),
+                    entry.move(),
                     statuses.stream().filter(fragment::matchesStatus).toList(),
                     previousStatuses.stream().filter(fragment::matchesStatus).toList());
             if (!checker.canEvict(evictedNode, nodes.lost().contains(evictedNode))) {

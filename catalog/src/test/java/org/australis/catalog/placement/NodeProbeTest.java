@@ -27,7 +27,7 @@ class NodeProbeTest {
 
         assertThat(ring.world.await(probe.findUnreachableNodes(List.of("r02-n01", "r03-n01")), 2 * SECOND))
                 .containsExactly("r03-n01");
-        assertThat(ring.world.await(probe.isAnyReachable(List.of("r03-n01", "r02-n01")), 4 * SECOND))
+        assertThat(ring.world.await(probe.isAnyWritable(List.of("r03-n01", "r02-n01")), 4 * SECOND))
                 .isTrue();
     }
 }

@@ -15,6 +15,9 @@ public final class DiskProbe {
     private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
     private static final String PATH = "ingest-disk-probe";
 
+    /** A result of {@link #findProblem}. */
+    public static final String STALLED = "stalled";
+
     private final Environment environment;
     private final MemberTimeouts timeouts;
     private final List<CompletableFuture<Boolean>> waiters = new ArrayList<>();
@@ -62,7 +65,7 @@ public final class DiskProbe {
     /** Returns "full" or "stalled" if the node cannot write, and otherwise an empty text. It judges the node's own syncs, and logs each change. */
     public String findProblem() {
         String problem = environment.storage().getSyncStallNanos() > 2 * timeouts.getStallNanos()
-                ? "stalled"
+                ? STALLED
                 : DiskSpace.measure(environment.storage()) == DiskSpace.FULL ? "full" : "";
         if (!problem.equals(loggedProblem)) {
             loggedProblem = problem;

@@ -51,7 +51,9 @@ final class PurgeConfirmer {
     /** The voters confirm purges in the background, so that a later outage does not block a name. */
     void start() {
         endpoint.rpc()
-                .register(SYNCHRONIZE, _ -> catalog.synchronize(TIMEOUT_NANOS).thenApply(CatalogSnapshot::getVersion));
+                .register(
+                        SYNCHRONIZE,
+                        _ -> catalog.synchronizeDurably(TIMEOUT_NANOS).thenApply(CatalogSnapshot::getVersion));
         if (endpoint.config().catalogVoters().contains(endpoint.name())) {
             catalog.addListener(_ -> scheduleRound());
             scheduleRound();

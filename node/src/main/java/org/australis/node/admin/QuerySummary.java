@@ -15,7 +15,19 @@ import org.australis.protocol.feed.MissingInput;
 final class QuerySummary {
     /** The most advanced output replica of one version. */
     private record Output(
-            QueryEntry version, FeedState state, long stableFrontier, long liveFrontier, List<MissingInput> missing) {}
+            QueryEntry version, FeedState state, long stableFrontier, long liveFrontier, List<MissingInput> missing) {
+        /** Returns whether the replica cannot deliver its stable output, so that subscribers take that from another one. */
+        boolean awaitsOwnDisk() {
+            return missing.stream()
+                    .anyMatch(input -> input.cause() == MissingInput.Cause.UNCOMMITTED
+                            && input.equals(MissingInput.ofFragment(
+                                    input.cause(),
+                                    version.name(),
+                                    version.stages().size() - 1,
+                                    0,
+                                    input.since())));
+        }
+    }
 
     private QuerySummary() {}
 
@@ -103,6 +115,7 @@ final class QuerySummary {
                         fragment.liveFrontier(),
                         fragment.missing()))
                 .max(Comparator.comparing((Output output) -> output.state() != FeedState.STALLED)
+                        .thenComparing(output -> !output.awaitsOwnDisk())
                         .thenComparingLong(Output::stableFrontier)
                         .thenComparingLong(Output::liveFrontier))
                 .orElseGet(() -> new Output(

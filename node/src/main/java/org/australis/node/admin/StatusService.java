@@ -31,6 +31,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.step.ScanErrors;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.StreamAdministration;
+import org.australis.ingest.replication.DiskProbe;
 import org.australis.ingest.store.DiskSpace;
 import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.AdminMethods;
@@ -250,9 +251,10 @@ public final class StatusService {
                                         .toList(),
                                 unrepairedHolders);
                         RegionTopology topology = new RegionTopology(endpoint.config(), catalog);
+                        boolean isCatalogAvailable = catalog.isAvailable() && !lacksSyncingMajority(nodeStatuses);
                         return new ClusterStatus(
-                                catalog.isAvailable() && topology.isMeasured(),
-                                catalog.isAvailable(),
+                                isCatalogAvailable && topology.isMeasured(),
+                                isCatalogAvailable,
                                 catalog.describeRestoreHold(),
                                 nodeStatuses,
                                 listLinks(topology),
@@ -307,6 +309,18 @@ public final class StatusService {
                         .toList()))
                 .thenCompose(
                         _ -> refreshLiveReplicas(queryId, queries, fragmentsByQuery, frontierFinder, deadlineNanos));
+    }
+
+    /** A leader keeps its role while a voter whose disk is stalled answers it, but that voter counts in no commit. */
+    private boolean lacksSyncingMajority(List<NodeStatus> nodes) {
+        List<String> voters = endpoint.config().catalogVoters();
+        List<NodeStatus> reachableVoters = nodes.stream()
+                .filter(node -> node.reachable() && voters.contains(node.name()))
+                .toList();
+        long stalledCount = reachableVoters.stream()
+                .filter(node -> node.diskProblem().equals(DiskProbe.STALLED))
+                .count();
+        return stalledCount > 0 && 2 * (reachableVoters.size() - stalledCount) <= voters.size();
     }
 
     private static void addFragments(Map<Long, List<FragmentStatus>> fragmentsByQuery, NodeReport report) {

@@ -38,7 +38,7 @@ public final class StoredData {
         this.catalog = catalog;
         this.statusFetcher = statusFetcher;
         committedInput = new CommittedInput(endpoint, id -> {
-            PartitionEntry partition = catalog.getSnapshot().find(PartitionEntry.KIND, id.toString());
+            PartitionEntry partition = catalog.getReceivedState().find(PartitionEntry.KIND, id.toString());
             return partition == null
                     ? List.of()
                     : ScanMembers.listByPreference(
