@@ -3,6 +3,7 @@ package org.australis.runtime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,7 +20,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import org.australis.core.io.Clock;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskSyncer implements AutoCloseable {
     private static final int THREAD_COUNT = 4;
+    private static final long RETRY_DELAY_NANOS = 100 * Timestamps.MILLISECOND;
 
     private final StorageThread thread;
     private final Path root;
@@ -39,6 +43,8 @@ final class DiskSyncer implements AutoCloseable {
     /** Replaced by a new set on invalidation, so that a sync in progress cannot add a stale directory. */
     private Set<Path> durableDirectories = new HashSet<>();
 
+    private volatile boolean isClosing;
+
     DiskSyncer(StorageThread thread, Path root, String name) {
         this.thread = thread;
         this.root = root;
@@ -47,7 +53,7 @@ final class DiskSyncer implements AutoCloseable {
 
     /**
      * Syncs the content of {@code channel}, if any, and the directory entries that lead to each of {@code paths}. The
-     * callback runs on the storage's thread. A failure stops the loop instead. {@code filePath} selects the threads.
+     * callback runs on the storage's thread. A failed fsync stops the loop instead. {@code filePath} selects the threads.
      */
     void sync(Path filePath, @Nullable FileChannel channel, List<Path> paths, Runnable callback) {
         Set<Path> directories = new LinkedHashSet<>();
@@ -69,7 +75,12 @@ final class DiskSyncer implements AutoCloseable {
                     channel.force(false);
                 }
                 for (Path directory : directories) {
-                    syncDirectory(directory);
+                    while (!trySyncDirectory(directory)) {
+                        if (isClosing) {
+                            return;
+                        }
+                        LockSupport.parkNanos(RETRY_DELAY_NANOS);
+                    }
                 }
                 syncNanos.add(clock.monotonicNanos() - startNanos);
                 syncCount.increment();
@@ -91,9 +102,10 @@ final class DiskSyncer implements AutoCloseable {
         durableDirectories = new HashSet<>();
     }
 
-    /** Waits for the syncs in progress. */
+    /** Waits for the syncs in progress. One that cannot open a directory never completes, as after a kill. */
     @Override
     public void close() {
+        isClosing = true;
         poolsByDirectory.values().forEach(ExecutorService::close);
     }
 
@@ -108,6 +120,19 @@ final class DiskSyncer implements AutoCloseable {
     private ExecutorService selectPool(Path filePath) {
         Path directory = getParent(filePath).equals(root) ? root : root.resolve(filePath.getName(root.getNameCount()));
         return poolsByDirectory.computeIfAbsent(directory, _ -> ThreadPools.createPool(name + "-sync", THREAD_COUNT));
+    }
+
+    /** Returns false if {@code directory} cannot be opened now, as at the limit of descriptors. Unlike a failed fsync, that loses no write. */
+    private static boolean trySyncDirectory(Path directory) throws IOException {
+        try {
+            syncDirectory(directory);
+            return true;
+        } catch (AccessDeniedException exception) {
+            throw exception;
+        } catch (FileSystemException _) {
+            // Only the opening throws this subclass.
+            return false;
+        }
     }
 
     static void syncDirectory(Path directory) throws IOException {
