@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
@@ -308,7 +309,7 @@ final class BufferedFile implements Storage.File {
         }
     }
 
-    private static void readByPath(Path absolutePath, long position, byte[] target, int offset, int length) {
+    static void readByPath(Path absolutePath, long position, byte[] target, int offset, int length) {
         try (FileChannel channel = FileChannel.open(absolutePath)) {
             try {
                 OpenFile.readAt(channel, position, target, offset, length);
@@ -316,7 +317,7 @@ final class BufferedFile implements Storage.File {
                 throw new UnreadableDataException(absolutePath.toString(), position, length, exception);
             }
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot open " + absolutePath, exception);
+            throw OpenErrors.createReadError(absolutePath, position, length, exception);
         }
     }
 
@@ -441,9 +442,9 @@ final class BufferedFile implements Storage.File {
             }
             OpenFile.readAt(readChannel, position, target, offset, length);
         } catch (IOException exception) {
-            // A failure to open the file, as at the limit of descriptors, says nothing about its content.
-            throw readChannel == null
-                    ? createReadError(position, length, exception)
+            // The writer has put the file at its path, so another process has deleted a missing one.
+            throw readChannel == null && !(exception instanceof NoSuchFileException)
+                    ? OpenErrors.createReadError(context.root().resolve(path), position, length, exception)
                     : new UnreadableDataException(context.root().resolve(path).toString(), position, length, exception);
         } finally {
             queue.recordBlocking(startNanos);

@@ -1,15 +1,17 @@
 package org.australis.runtime;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
+import org.australis.core.storage.IntactSectors;
 
 /**
  * Files of a node's storage as a kill at one moment would have left them. Hard links keep them readable after a rename or a deletion,
@@ -63,17 +65,23 @@ public final class FileSnapshot {
         return IntStream.range(0, captures.size()).mapToObj(this::readEntry).toList();
     }
 
-    /** Returns fewer than {@code maxLength} bytes only at the end of the file. */
+    /** Returns fewer than {@code maxLength} bytes only at the end of the file. Unreadable bytes are zeros, which the checksums show as damage. */
     public byte[] readBytes(int fileIndex, long position, int maxLength) {
         if (fileIndex < 0 || fileIndex >= captures.size() || position < 0) {
             throw AustralisException.invalid("the snapshot has no position " + position + " in file " + fileIndex);
         }
         Capture capture = captures.get(fileIndex);
         byte[] bytes = new byte[Math.clamp(capture.size() - position, 0, maxLength)];
-        try (FileChannel channel = FileChannel.open(getLink(fileIndex))) {
-            OpenFile.readAt(channel, position, bytes, 0, bytes.length);
-        } catch (IOException exception) {
-            throw createReadError(capture, exception);
+        try {
+            IntactSectors.readRange(
+                    (from, target, offset, length) ->
+                            BufferedFile.readByPath(getLink(fileIndex), from, target, offset, length),
+                    position,
+                    bytes,
+                    0,
+                    bytes.length);
+        } catch (UncheckedIOException exception) {
+            throw createReadError(capture, Objects.requireNonNull(exception.getCause()));
         }
         if (position < capture.head().length) {
             int offset = (int) position;

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Storage;
+import org.australis.core.io.UnreadableDataException;
 import org.australis.core.time.Timestamps;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +85,16 @@ class DiskRecoveryTest {
         tasks.take().run();
 
         assertThat(lastByte).containsExactly(1);
+    }
+
+    @Test
+    void fileThatAnotherProcessHasDeletedIsDamaged() throws IOException {
+        storage.close();
+        storage = openStorage();
+        Files.delete(root.resolve("old/file"));
+
+        assertThatThrownBy(() -> storage.open("old/file").read(5000, new byte[1], 0, 1))
+                .isInstanceOf(UnreadableDataException.class);
     }
 
     @Test

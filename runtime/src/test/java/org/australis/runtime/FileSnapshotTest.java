@@ -2,8 +2,11 @@ package org.australis.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +57,16 @@ class FileSnapshotTest {
         });
 
         assertThat(process.compute(snapshot::isIntact).join()).isFalse();
+    }
+
+    /** A read beyond the end fails as one of a bad sector does. */
+    @Test
+    void unreadableSectorsAreZeros() throws IOException {
+        FileSnapshot snapshot = takeSnapshotBefore(() -> {});
+        Files.write(directory.resolve("log"), Arrays.copyOf(CONTENT, 512));
+
+        assertThat(snapshot.readBytes(0, 0, 4096))
+                .isEqualTo(Arrays.copyOf(Arrays.copyOf(CONTENT, 512), CONTENT.length));
     }
 
     /** Returns when {@code change}, which follows in the same task, is on the disk. */

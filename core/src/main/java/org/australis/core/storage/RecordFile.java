@@ -4,7 +4,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -42,7 +41,6 @@ public final class RecordFile {
     static final String DAMAGED_SUFFIX = ".damaged";
 
     private static final Logger LOG = LoggerFactory.getLogger(RecordFile.class);
-    private static final int SECTOR_BYTES = 512;
     private static final long NO_TRUNCATION = Long.MAX_VALUE;
 
     /** Receives the records of a file. */
@@ -245,7 +243,7 @@ public final class RecordFile {
      */
     public long findNextRecord(long position, Predicate<WireReader> filter) {
         byte[] bytes = new byte[Math.toIntExact(size() - position)];
-        readIntactSectors(position, bytes, 0, bytes.length);
+        IntactSectors.readRange(file::read, position, bytes, 0, bytes.length);
         ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         for (int offset = 1; offset < bytes.length - RECORD_OVERHEAD_BYTES; offset++) {
             int length = buffer.getInt(offset);
@@ -471,23 +469,6 @@ public final class RecordFile {
         byte[] bytes = new byte[length];
         file.read(position, bytes, 0, length);
         return bytes;
-    }
-
-    /** Reads a range, with zeros for the sectors that the disk cannot read. */
-    private void readIntactSectors(long position, byte[] target, int offset, int length) {
-        try {
-            file.read(position, target, offset, length);
-        } catch (UnreadableDataException _) {
-            long firstSector = position / SECTOR_BYTES;
-            long lastSector = (position + length - 1) / SECTOR_BYTES;
-            if (firstSector >= lastSector) {
-                Arrays.fill(target, offset, offset + length, (byte) 0);
-                return;
-            }
-            int headLength = (int) ((firstSector + lastSector + 1) / 2 * SECTOR_BYTES - position);
-            readIntactSectors(position, target, offset, headLength);
-            readIntactSectors(position + headLength, target, offset + headLength, length - headLength);
-        }
     }
 
     private void rewriteHeader() {
