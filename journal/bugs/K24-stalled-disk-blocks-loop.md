@@ -12,8 +12,8 @@ Status: open for reads; fixed for writes
 A write that the writer has already begun continues as a queued one. A slow disk completes its operations, so it only makes the loop wait, as before.
 
 **Failed attempts.** Without the wait for capacity, nothing bounds the write buffer. An error at every full queue would fail queries on a disk that is merely slow.
-The first version refused only appends. Each restart of a replica then queued its unsynced blocks on the heap again, and a tester, a model, ran the node out of memory (N2661). Overwrites are refused too.
+The first version refused only appends. Each restart of a replica then queued its unsynced blocks on the heap again, and a tester, a model, ran the node out of memory ([N2661](N2661-blocked-writes-exhaust-heap.md)). Overwrites are refused too.
 
 **Open: reads.** Recovery, warm-up and spool reads of old bytes run on the event loop. They need prefetches. A thread switch with a timeout for each read would slow every one of them.
 
-**Tests.** `DiskRecoveryTest.appendToAFullQueueFailsWhileTheDiskIsStalled` and `.stalledAppendToANearlyFullDiskContinuesInTheBackground`. `readOfOldBytesReturnsWhileTheDiskIsStalled` is expected to fail.
+**Tests.** `DiskRecoveryTest.appendToAFullQueueFailsWhileTheDiskIsStalled`, `.appendToAFullQueueWaitsForAStalledDiskForAtMostTenSeconds` and `.stalledAppendToANearlyFullDiskContinuesInTheBackground`. `readOfOldBytesReturnsWhileTheDiskIsStalled` is expected to fail.

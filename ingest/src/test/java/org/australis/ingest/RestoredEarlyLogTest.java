@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores copies whose chunks store no terms. One chunk after a failover may have the entries that the new term has replaced. */
 class RestoredEarlyLogTest {
@@ -87,7 +88,18 @@ class RestoredEarlyLogTest {
 
     @Test
     void spanThatEveryCopyLacksIsAnError() {
-        restoreAllCopies(Difference.SHORTER_SPAN::editEntry);
+        assertNoCopyServesTheChunk(Difference.SHORTER_SPAN);
+    }
+
+    /** A cluster that has committed those other rows has the same files. */
+    @Test
+    @ExpectedToFail(value = "U7", withExceptions = AssertionError.class)
+    void otherRowsThatEveryCopyHasAreAnError() {
+        assertNoCopyServesTheChunk(Difference.OTHER_ROWS);
+    }
+
+    private void assertNoCopyServesTheChunk(Difference difference) {
+        restoreAllCopies(difference::editEntry);
         members.forEach(SimulatedProcess::restart);
         world.runFor(20 * SECOND);
 
