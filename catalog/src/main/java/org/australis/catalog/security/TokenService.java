@@ -10,6 +10,7 @@ import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.TokenMethods;
+import org.australis.protocol.security.Principal;
 import org.australis.transport.Endpoint;
 import org.australis.transport.rpc.Caller;
 import org.australis.transport.rpc.Rpc;
@@ -124,14 +125,19 @@ public final class TokenService {
                             "Revoking tokens again: the catalog has lost their revocation, so it may have been restored from a backup");
                     Transaction transaction = Transaction.create();
                     transaction.requireUnchanged(snapshot, RestoreHoldEntry.KIND, RestoreHoldEntry.NAME);
-                    putTokens(snapshot, remaining, transaction);
+                    putTokens(snapshot, remaining, "", transaction);
                     return catalog.commitTransaction(transaction);
                 });
     }
 
-    private void putTokens(CatalogSnapshot snapshot, TokensEntry entry, Transaction transaction) {
+    /** Only its use shows that this node's {@code admin.token} is the latest, so no other {@code callerHash} stores it. */
+    private void putTokens(CatalogSnapshot snapshot, TokensEntry entry, String callerHash, Transaction transaction) {
+        Principal admin = endpoint.authenticator().getInitialAdmin();
         transaction.requireUnchanged(snapshot, TokensEntry.KIND, TokensEntry.NAME);
-        transaction.put(TokensEntry.KIND, TokensEntry.NAME, entry);
+        transaction.put(
+                TokensEntry.KIND,
+                TokensEntry.NAME,
+                callerHash.equals(admin.tokenHash()) ? entry : entry.omitAdoption(snapshot, admin));
         transaction.put(
                 RevocationsEntry.KIND,
                 RevocationsEntry.NAME,
@@ -146,7 +152,11 @@ public final class TokenService {
                     endpoint.authenticator()
                             .requireValidToken(caller.principal().tokenHash());
                     Transaction transaction = Transaction.create();
-                    putTokens(snapshot, change.apply(snapshot, transaction), transaction);
+                    putTokens(
+                            snapshot,
+                            change.apply(snapshot, transaction),
+                            caller.principal().tokenHash(),
+                            transaction);
                     return caller.check().requireWaiting().thenCompose(_ -> catalog.commitTransaction(transaction));
                 })
                 .thenCompose(applied -> applied

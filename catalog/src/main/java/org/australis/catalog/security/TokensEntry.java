@@ -27,10 +27,13 @@ record TokensEntry(List<Principal> tokens, List<String> adoptedHashes) {
     private static final int MAX_SITE_LENGTH = 256;
     private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}");
 
+    private static TokensEntry readStored(CatalogSnapshot snapshot) {
+        return Objects.requireNonNullElse(snapshot.find(KIND, NAME), new TokensEntry(List.of(), List.of()));
+    }
+
     /** Returns the stored tokens, with {@code initialAdmin} if the catalog has never held it. */
     static TokensEntry read(CatalogSnapshot snapshot, Principal initialAdmin) {
-        TokensEntry stored =
-                Objects.requireNonNullElse(snapshot.find(KIND, NAME), new TokensEntry(List.of(), List.of()));
+        TokensEntry stored = readStored(snapshot);
         if (stored.adoptedHashes.contains(initialAdmin.tokenHash())) {
             return stored;
         }
@@ -38,6 +41,20 @@ record TokensEntry(List<Principal> tokens, List<String> adoptedHashes) {
                 stored.listWith(initialAdmin),
                 Stream.concat(stored.adoptedHashes.stream(), Stream.of(initialAdmin.tokenHash()))
                         .toList());
+    }
+
+    /** Undoes what {@link #read} has added, unless that has been revoked since. {@code initialAdmin} may be older than the stored one. */
+    TokensEntry omitAdoption(CatalogSnapshot snapshot, Principal initialAdmin) {
+        TokensEntry stored = readStored(snapshot);
+        if (stored.adoptedHashes.contains(initialAdmin.tokenHash()) || !tokens.contains(initialAdmin)) {
+            return this;
+        }
+        TokensEntry entry = new TokensEntry(listWithout(initialAdmin.name()), stored.adoptedHashes);
+        return stored.tokens.stream()
+                .filter(token -> token.name().equals(initialAdmin.name()))
+                .findFirst()
+                .map(entry::replaceToken)
+                .orElse(entry);
     }
 
     TokensEntry addToken(Principal token) {
