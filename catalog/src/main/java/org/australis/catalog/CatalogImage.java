@@ -40,6 +40,11 @@ public record CatalogImage(long catalogId, CatalogState state) {
                 && state.listEntryVersions(PERIODIC_KINDS).equals(earlier.state.listEntryVersions(PERIODIC_KINDS));
     }
 
+    /** Returns false if this catalog is known to lack a change of {@code earlier}, as after a restore of an older copy. */
+    public boolean continuesHistory(CatalogImage earlier) {
+        return state.getVersion() >= earlier.state.getVersion() && !earlier.state.conflictsWith(state.createDelta(0));
+    }
+
     /** Writes a node's copy to its empty {@code storage}. */
     public CompletableFuture<Boolean> writeCopy(Storage storage) {
         CompletableFuture<Boolean> durable = new CompletableFuture<>();

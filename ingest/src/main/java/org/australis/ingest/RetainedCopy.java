@@ -8,6 +8,7 @@ import org.australis.ingest.log.LogGap;
 import org.australis.ingest.replication.CopyState;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.state.PartitionState;
+import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
 
 /** A node's copy of a partition, which is not trimmed until {@link #resumeTrimming}. A backup reads its files. Use it on the event loop. */
@@ -65,6 +66,10 @@ public final class RetainedCopy {
 
     public LogPosition getLastPosition() {
         return member.getStore().getLogged().getLastPosition();
+    }
+
+    public LogOutline getOutline() {
+        return member.getStore().getLogged().getOutline();
     }
 
     public boolean isLogged(LogPosition position) {

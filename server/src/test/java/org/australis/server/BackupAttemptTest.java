@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup repeats an attempt whose captures fail, or would restore other rows. */
 @Timeout(120)
@@ -199,6 +200,57 @@ class BackupAttemptTest {
         }
 
         assertRestoresAllRows(clusterDirectory);
+    }
+
+    /** An operator's copy keeps the id of the catalog. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clusterThatHasGoneBackDoesNotReplaceALaterBackup(boolean hasLostRows) throws Exception {
+        ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 1);
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            createQuery(cluster);
+        }
+        Path dataDirectory = clusterDirectory.getDataDirectory("n0");
+        // The other part of the data directory stays current.
+        Path part = dataDirectory.resolve(hasLostRows ? "ingest" : "catalog");
+        copyDirectory(part, directory.resolve("earlier"));
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            sendRows(cluster);
+            cluster.getClient().executeSql("CREATE TABLE later (ts TIMESTAMP(6))");
+            takeBackup(cluster, _ -> {});
+        }
+        Directories.deleteRecursively(part);
+        copyDirectory(directory.resolve("earlier"), part);
+
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            assertThatThrownBy(() -> takeBackup(cluster, _ -> {}))
+                    .hasMessageContaining(hasLostRows ? "that the cluster has lost" : "a later one");
+        }
+    }
+
+    @Test
+    void clusterThatIsRestoredFromABackupUpdatesIt() throws Exception {
+        ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 1);
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            createQuery(cluster);
+            sendRows(cluster);
+            takeBackup(cluster, _ -> {});
+            cluster.getClient().executeSql("CREATE TABLE later (ts TIMESTAMP(6))");
+        }
+
+        try (TestCluster cluster = restoreCluster(clusterDirectory)) {
+            takeBackup(cluster, _ -> {});
+        }
+
+        assertRestoresAllRows(clusterDirectory);
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
     }
 
     /** The rows arrive after the drop, so they are in the backup but not in the record. */

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.australis.catalog.CatalogImage;
 import org.australis.catalog.metadata.DrainEntry;
@@ -21,6 +20,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.server.backup.BackupMethods.Capture;
 import org.australis.server.backup.BackupMethods.CaptureRequest;
 import org.australis.server.backup.BackupMethods.FileId;
+import org.australis.server.backup.BackupMethods.PartitionLog;
 import org.australis.server.backup.BackupMethods.PausedStream;
 import org.australis.server.backup.BackupMethods.SourceFile;
 import org.australis.server.backup.Manifest.StoredFile;
@@ -51,8 +51,8 @@ final class BackupAttempt {
         this.downloader = downloader;
     }
 
-    /** Returns a manifest whose blocks are durable. {@code catalogIdCheck} may throw before any file is captured. */
-    Manifest copyCluster(LongConsumer catalogIdCheck) {
+    /** Returns a manifest whose blocks are durable. */
+    Manifest copyCluster(LineageCheck lineage) {
         long time = Timestamps.fromInstant(Instant.now());
         sessions.openSessions(
                 config.nodes().stream().map(ClusterConfig.Node::name).toList());
@@ -61,7 +61,7 @@ final class BackupAttempt {
                 .limit(config.catalogVoters().size() + 1L)
                 .forEach(catalogNodes::add);
         CatalogImage earlierImage = downloadCatalog().image();
-        catalogIdCheck.accept(earlierImage.catalogId());
+        lineage.checkCatalog(earlierImage);
         requireResolvedDrops(earlierImage);
         Map<String, List<Capture>> capturesByNode = captureFiles(earlierImage);
         StoredCatalog catalog = downloadCatalog();
@@ -71,6 +71,11 @@ final class BackupAttempt {
         capturesByNode.values().stream()
                 .flatMap(List::stream)
                 .forEach(capture -> requireResolvedFences(capture, catalog.image()));
+        List<PartitionLog> logs = capturesByNode.values().stream()
+                .flatMap(List::stream)
+                .flatMap(capture -> capture.logs().stream())
+                .toList();
+        lineage.checkLogs(logs, catalog.image());
         FileVerifier verifier = new FileVerifier(blocks, downloader.listPreviousFiles(), faults);
         List<StoredFile> files = ConcurrentTasks.mapAll(
                         List.copyOf(sessions.getReports().keySet()), node -> {
@@ -110,6 +115,9 @@ final class BackupAttempt {
                 sessions.getId() | 1,
                 regionsByNode,
                 pausedStreams,
+                logs.stream()
+                        .map(log -> LineageCheck.createLogEnd(log, catalog.image()))
+                        .toList(),
                 catalog.file(),
                 files);
     }

@@ -10,6 +10,7 @@ import org.australis.ingest.log.LogGap;
 import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.security.Permission;
+import org.australis.protocol.source.LogOutline;
 
 /**
  * The calls of a backup to one node, in their order. All but the first name the {@link BackupSession} that it has opened. UNAVAILABLE
@@ -55,9 +56,12 @@ final class BackupMethods {
     record Capture(
             List<SourceFile> files,
             List<FragmentStatus> replicas,
+            List<PartitionLog> logs,
             List<PartitionGap> gaps,
             List<PausedStream> pausedStreams,
             Map<String, Long> fenceVersionsByTable) {}
+
+    record PartitionLog(PartitionId partition, LogOutline outline) {}
 
     record PartitionGap(PartitionId partition, LogGap gap) {}
 

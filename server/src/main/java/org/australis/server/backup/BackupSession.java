@@ -30,6 +30,7 @@ import org.australis.server.backup.BackupMethods.CaptureRequest;
 import org.australis.server.backup.BackupMethods.FileId;
 import org.australis.server.backup.BackupMethods.NodeReport;
 import org.australis.server.backup.BackupMethods.PartitionGap;
+import org.australis.server.backup.BackupMethods.PartitionLog;
 import org.australis.server.backup.BackupMethods.PausedStream;
 import org.australis.server.backup.BackupMethods.SourceFile;
 import org.australis.transport.Endpoint;
@@ -97,6 +98,7 @@ final class BackupSession {
     CompletableFuture<Capture> captureFiles(CaptureRequest request) {
         List<SourceDirectory> directories = new ArrayList<>();
         List<PausedStream> pausedStreams = new ArrayList<>();
+        List<PartitionLog> logs = new ArrayList<>();
         List<PartitionGap> gaps = new ArrayList<>();
         Map<String, Long> fenceVersionsByTable = new TreeMap<>();
         for (FragmentId id : request.fragments()) {
@@ -105,6 +107,7 @@ final class BackupSession {
         for (PartitionEntry entry : request.partitions()) {
             RetainedCopy copy = getCompleteCopy(entry);
             capturedPositions.put(copy, copy.getLastPosition());
+            logs.add(new PartitionLog(entry.id(), copy.getOutline()));
             fenceVersionsByTable.merge(entry.id().table(), copy.getFenceVersion(), Math::max);
             copy.getGaps().forEach(gap -> gaps.add(new PartitionGap(entry.id(), gap)));
             copy.listPausedStreams()
@@ -127,7 +130,7 @@ final class BackupSession {
                     return runBlocking(() -> describeFiles(snapshot, snapshotIndex, restoredPaths));
                 });
         pendingCaptures = CompletableFuture.allOf(pendingCaptures, files);
-        return files.thenApply(list -> new Capture(list, replicas, gaps, pausedStreams, fenceVersionsByTable));
+        return files.thenApply(list -> new Capture(list, replicas, logs, gaps, pausedStreams, fenceVersionsByTable));
     }
 
     void resumeTrimming() {

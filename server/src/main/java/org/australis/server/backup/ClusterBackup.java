@@ -70,7 +70,7 @@ public final class ClusterBackup {
         while (true) {
             try (NodeSessions sessions = new NodeSessions(client, faults)) {
                 return new BackupAttempt(config, sessions, blocks, downloader, faults)
-                        .copyCluster(catalogId -> requireSameCluster(previous, catalogId));
+                        .copyCluster(new LineageCheck(directory, blocks, previous));
             } catch (AustralisException exception) {
                 firstFailureNanos = Objects.requireNonNullElse(firstFailureNanos, System.nanoTime());
                 if (exception.code() != AustralisException.Code.UNAVAILABLE
@@ -83,16 +83,6 @@ public final class ClusterBackup {
                 }
                 Thread.sleep(RETRY_DELAY);
             }
-        }
-    }
-
-    /** A scheduled backup must not replace the only copy of a lost cluster by that of its empty successor. */
-    private void requireSameCluster(@Nullable Manifest previous, long catalogId) {
-        if (previous != null && catalogId != previous.catalogId() && catalogId != previous.restoredCatalogId()) {
-            throw new AustralisException(
-                    AustralisException.Code.CONFLICT,
-                    directory
-                            + " has the backup of another cluster, or a later one than this cluster was restored from; use another directory");
         }
     }
 }
