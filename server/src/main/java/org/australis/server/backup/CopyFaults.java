@@ -32,7 +32,7 @@ final class CopyFaults {
     /** Orders the nodes that have a copy of {@code directory}: intact copies first, then by their failed reads, and then by the failures of their nodes. */
     Comparator<String> createNodeOrder(String directory) {
         return Comparator.<String, Boolean>comparing(node -> hasDamage(node, directory))
-                .thenComparing(node -> countFiles(failedReads, node, directory))
+                .thenComparingLong(node -> countFiles(failedReads, node, directory))
                 .thenComparing(node -> failureCountsByNode.getOrDefault(node, 0));
     }
 
