@@ -10,9 +10,10 @@ import org.australis.catalog.metadata.QueryEntry;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Partial splits that put two nodes between a head and what it needs. They end before a search has found that path. */
+/** Partial splits that put two nodes between a head and what it needs. The first rows after them must have that input. */
 class DistantHeadTest {
     private static final String QUERY = "counts";
     private static final String COUNT =
@@ -26,10 +27,10 @@ class DistantHeadTest {
         script.createStream(ScriptedCluster.MARKERS, 3);
     }
 
-    /** The members of the markers reach only the second stage, which reaches the first through a relay. */
-    @Test
-    @ExpectedToFail(value = "N841", withExceptions = AssertionError.class)
-    void outputHasATableThatOnlyALaterStageReaches() {
+    /** The members of the markers reach only the second stage, which reaches the first directly or through a relay. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void outputHasATableThatOnlyALaterStageReaches(boolean isSecondStageRelayed) {
         RecordReader reader = script.createQuery(
                 QUERY,
                 "placement = 'scattered'",
@@ -39,8 +40,12 @@ class DistantHeadTest {
         sendSeconds(0, 5, true);
 
         script.world.getNetwork().split(members, listOtherNodes(members, secondStage));
-        script.world.getNetwork().split(listReplicas(0, 0), secondStage);
-        sendSeconds(5, 13, true);
+        if (isSecondStageRelayed) {
+            script.world.getNetwork().split(listReplicas(0, 0), secondStage);
+        }
+        sendSeconds(5, 8, true);
+        assertThat(reader.getFrontier()).isGreaterThanOrEqualTo(6 * SECOND);
+        sendSeconds(8, 13, true);
 
         assertThat(listAbsentInput(reader)).isEmpty();
     }
@@ -51,7 +56,6 @@ class DistantHeadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "U24", withExceptions = AssertionError.class)
     void tentativeOutputHasPartitionsThatDoNotReachEachOther() {
         assertThat(listAbsentInput(runWithDistantPartition(true))).containsExactly("2");
     }
@@ -65,7 +69,11 @@ class DistantHeadTest {
         sendSeconds(0, 5, true);
         script.world.getNetwork().split(listReplicas(0, 0), last);
         script.world.getNetwork().split(second, listOtherNodes(second, last));
-        sendSeconds(5, 13, !isStream2Silent);
+        sendSeconds(5, 8, !isStream2Silent);
+        assertThat(Stream.concat(reader.getStableRows().stream(), reader.getTentativeRows().stream()))
+                .anyMatch(row -> row.time() > 5 * SECOND);
+        assertThat(listAbsentInput(reader)).isSubsetOf("2");
+        sendSeconds(8, 13, !isStream2Silent);
         return reader;
     }
 

@@ -6,7 +6,6 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SubscriberRelayTest {
     @Test
@@ -32,7 +31,6 @@ class SubscriberRelayTest {
     }
 
     @Test
-    @ExpectedToFail(value = "U49", withExceptions = AssertionError.class)
     void subscriberThatLosesItsLinksToBothReplicasMeetsItsBound() {
         ScriptedCluster script = new ScriptedCluster(1, new Topology(4, 2, 1));
         for (int first = 1; first <= 4; first++) {

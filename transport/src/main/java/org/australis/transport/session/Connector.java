@@ -31,6 +31,10 @@ final class Connector {
     private final Map<String, Attempt> standbyAttemptsByRegion = new LinkedHashMap<>();
     private @Nullable List<String> standbyRegions;
     private @Nullable Attempt searchAttempt;
+
+    /** The last tunnel through a node that has offered to relay. It runs beside the search. */
+    private @Nullable Attempt offeredAttempt;
+
     private @Nullable String lastRelayName;
     private long nextAttemptTime;
     private long roundTripNanos;
@@ -80,9 +84,13 @@ final class Connector {
      * search, except by a client, whose address of the node may be outdated. The relay that another link to the node uses is tried at once.
      */
     void searchRelay(long now) {
+        if (trafficClass.detectsStalls() && !dialer.leadsToSecondRelay() && isPathDown(now)) {
+            connectOfferedRelay(now);
+        }
         if (searchAttempt != null) {
             if (now - searchAttempt.startTime > timeouts.base().sessionTimeoutNanos()) {
-                abandonSearch();
+                searchAttempt.connection.close();
+                searchAttempt = null;
             }
             return;
         }
@@ -158,13 +166,35 @@ final class Connector {
             searchAttempt.connection.close();
             searchAttempt = null;
         }
+        if (offeredAttempt != null && offeredAttempt.path == null) {
+            offeredAttempt.connection.close();
+        }
+        offeredAttempt = null;
+    }
+
+    private void connectOfferedRelay(long now) {
+        RelayRequester requester = messenger.getRelayRequester();
+        requester.requestRelay(nodeName);
+        long timeoutNanos = timeouts.base().sessionTimeoutNanos();
+        Attempt last = offeredAttempt;
+        if (last != null && !last.hasFailed && now - last.startTime <= timeoutNanos) {
+            return;
+        }
+        String relayName = requester.findOfferedRelay(
+                nodeName, Math.max(now - timeoutNanos, last == null ? Long.MIN_VALUE : last.startTime));
+        if (relayName != null && (searchAttempt == null || !relayName.equals(searchAttempt.relayName))) {
+            if (last != null && last.path == null) {
+                last.connection.close();
+            }
+            offeredAttempt = new Attempt(now, relayName, Path.Kind.RELAYED);
+        }
     }
 
     /** A path through two relays is tried if {@code relayName} is known to need one, or once every region has failed as the only relay. */
     private boolean mayBeSecondRelay(String relayName) {
         return !dialer.leadsToSecondRelay()
                 && !messenger.isDirectlyReachable(relayName)
-                && (messenger.findRelayInUse(relayName) != null
+                && (messenger.isResponsive(relayName)
                         || messenger.getRelaySelector().hasProbedAllRegions(nodeName));
     }
 
@@ -237,7 +267,7 @@ final class Connector {
             if (relayName == null) {
                 directAttempts.remove(this);
                 abandonAttempts();
-            } else if (kind == Path.Kind.RELAYED) {
+            } else if (equals(searchAttempt)) {
                 searchAttempt = null;
             }
             if (kind != Path.Kind.STANDBY_RELAYED) {
@@ -273,7 +303,7 @@ final class Connector {
                 directAttempts.remove(this);
                 unansweredSinceTime = NEVER;
                 refusedSinceTime = Math.min(refusedSinceTime, getTime());
-            } else if (kind == Path.Kind.RELAYED) {
+            } else if (equals(searchAttempt)) {
                 searchAttempt = null;
             }
         }

@@ -92,6 +92,10 @@ final class Dialer {
         return link != null && !link.isRelayed() && pendingSessions.isEmpty();
     }
 
+    boolean hasPendingAttempts() {
+        return connector.hasPendingAttempts();
+    }
+
     void onLinkClose(boolean wasRelayed) {
         link = null;
         if (wasRelayed) {

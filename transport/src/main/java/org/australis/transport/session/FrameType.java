@@ -14,7 +14,17 @@ enum FrameType {
     PROBE_ANSWER,
 
     /** The acceptor has closed or lost the link that the handshake resumes. */
-    UNKNOWN_LINK;
+    UNKNOWN_LINK,
+
+    /** Either side lists the nodes that it does not reach. It is not repeated if it is lost. */
+    RELAY_REQUEST,
+
+    /** A node lists those of them that it reaches directly. */
+    RELAY_OFFER;
 
     static final FrameType[] VALUES = values();
+
+    boolean isValidFrom(boolean isDialer) {
+        return this == DATA || this == RELAY_REQUEST || this == RELAY_OFFER || (this == PROBE) == isDialer;
+    }
 }

@@ -1,6 +1,7 @@
 package org.australis.transport.session;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
@@ -177,6 +178,13 @@ final class FrameWriter {
     /** Sends a probe or its answer, which is only a header. */
     void sendHeader(Path path, FrameType type) {
         transmitFrame(path, createHeader(type, 0));
+    }
+
+    void sendNodeNames(Path path, FrameType type, Collection<String> nodeNames) {
+        WireWriter frame = new WireWriter();
+        frame.writeEnum(type);
+        frame.writeList(nodeNames, WireWriter::writeString);
+        transmitFrame(path, frame.toByteArray());
     }
 
     /** Returns whether this side has sent no frame for so long, and so recently, that a probe which arrives now may be the result. */

@@ -1,5 +1,6 @@
 package org.australis.transport.session;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -242,6 +243,11 @@ final class Link {
         requestFlush();
     }
 
+    /** Sends a {@link FrameType#RELAY_REQUEST} or {@link FrameType#RELAY_OFFER} on the active path. */
+    void sendNodeNames(FrameType type, Collection<String> nodeNames) {
+        writer.sendNodeNames(getActivePath(), type, nodeNames);
+    }
+
     /** Returns whether there is credit. If there is none, queues {@code session} for {@code onWritable}. */
     boolean checkCredit(MultiplexedSession session) {
         if (writer.hasCredit() && !isBehindQueuedMessage(session)) {
@@ -318,7 +324,7 @@ final class Link {
     void receiveFrame(Path path, WireReader reader) {
         try {
             FrameType type = reader.readEnum(FrameType.VALUES);
-            if (type != FrameType.DATA && (type == FrameType.PROBE) != (dialer == null)) {
+            if (!type.isValidFrom(dialer == null)) {
                 throw reader.createError("unexpected frame type " + type);
             }
             switch (type) {
@@ -332,6 +338,14 @@ final class Link {
                     if (paths.recordAnswer(path, getState())) {
                         activatePath(path);
                     }
+                }
+                case RELAY_REQUEST ->
+                    messenger.getRelayResponder().recordRequest(this, reader.readList(WireReader::readString));
+                case RELAY_OFFER -> {
+                    if (principal.role() != Role.NODE) {
+                        throw reader.createError("a client cannot be a relay");
+                    }
+                    messenger.getRelayRequester().recordOffer(peerName, reader.readList(WireReader::readString));
                 }
                 case UNKNOWN_LINK -> {
                     // While the link works, the handshake has only overtaken the first one.

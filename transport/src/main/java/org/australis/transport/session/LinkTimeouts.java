@@ -41,6 +41,11 @@ record LinkTimeouts(Timeouts base) {
         return base.retryIntervalNanos() * (isRare ? 4 : 1);
     }
 
+    /** Returns the time within which the direct paths of live data connect again after a split has healed. */
+    long getHealingNanos() {
+        return 2 * base.retryIntervalNanos();
+    }
+
     /** Returns the time for which an unused link, or a connection without a handshake, is kept. */
     long getIdleTimeoutNanos() {
         return base.sessionTimeoutNanos() + 2 * getRetryIntervalNanos(true);

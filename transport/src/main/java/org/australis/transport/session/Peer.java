@@ -1,6 +1,8 @@
 package org.australis.transport.session;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +13,15 @@ import org.jspecify.annotations.Nullable;
 final class Peer {
     private final ObserverClock clock;
     private final List<Link> links = new ArrayList<>();
+    private final LinkTimeouts timeouts;
     private long lastHeardNanos;
+    private long lastUnreachableNanos;
 
-    Peer(ObserverClock clock) {
+    Peer(ObserverClock clock, LinkTimeouts timeouts) {
         this.clock = clock;
+        this.timeouts = timeouts;
         lastHeardNanos = clock.getEventNanos();
+        lastUnreachableNanos = lastHeardNanos;
     }
 
     List<Link> getLinks() {
@@ -38,6 +44,27 @@ final class Peer {
             }
         }
         return null;
+    }
+
+    /** Returns the link with the newest frame, preferably one that carries no backlog, or null if the peer is unreachable. */
+    @Nullable
+    Link findWorkingLink() {
+        return isReachable()
+                ? Collections.min(
+                        links,
+                        Comparator.<Link, Boolean>comparing(link -> link.getTrafficClass() == TrafficClass.BULK)
+                                .thenComparingLong(Link::getSilenceNanos))
+                : null;
+    }
+
+    /** Must be called at each tick. */
+    void sampleReachability() {
+        lastUnreachableNanos = isReachable() ? lastUnreachableNanos : clock.getNanos();
+    }
+
+    /** Returns whether the peer has been reachable for so long that a split which has healed cannot be the cause. */
+    boolean isSettled() {
+        return isReachable() && clock.getNanos() - lastUnreachableNanos > timeouts.getHealingNanos();
     }
 
     long getSilenceNanos() {

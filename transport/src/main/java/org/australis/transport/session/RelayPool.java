@@ -66,8 +66,7 @@ final class RelayPool {
     String findRelay(String region, long now) {
         Relay relay = relaysByRegion.computeIfAbsent(region, _ -> connectRelay(region, "", now));
         relay.lastUseNanos = now;
-        return now - relay.lastUnreachableNanos
-                        > 2 * messenger.getTimeouts().base().retryIntervalNanos()
+        return now - relay.lastUnreachableNanos > messenger.getTimeouts().getHealingNanos()
                 ? relay.session.getPeerName()
                 : null;
     }

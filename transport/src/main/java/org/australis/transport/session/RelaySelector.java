@@ -32,6 +32,7 @@ final class RelaySelector {
     private final String localName;
     private final String localRegion;
     private final Predicate<String> directlyResponsive;
+    private final Predicate<String> cutOff;
     private final RandomGenerator random;
     private final long minProbeIntervalNanos;
     private final Map<String, String> regionsByNode = new HashMap<>();
@@ -44,11 +45,13 @@ final class RelaySelector {
             String localRegion,
             ClusterConfig config,
             Predicate<String> directlyResponsive,
+            Predicate<String> cutOff,
             RandomGenerator random,
             long minProbeIntervalNanos) {
         this.localName = localName;
         this.localRegion = localRegion;
         this.directlyResponsive = directlyResponsive;
+        this.cutOff = cutOff;
         this.random = random;
         this.minProbeIntervalNanos = minProbeIntervalNanos;
         for (ClusterConfig.Node node : config.nodes()) {
@@ -112,11 +115,15 @@ final class RelaySelector {
         return routesByRegion.computeIfAbsent(regionsByNode.getOrDefault(targetName, ""), key -> new Route());
     }
 
-    /** Lists one node per region: responsive ones in third regions, then other third regions, then the two ends. */
+    /**
+     * Lists one node per region: responsive ones in third regions, then other third regions, then those with a node that this process
+     * fails to reach, then the two ends.
+     */
     private List<String> listCandidates(String targetName) {
         String targetRegion = regionsByNode.get(targetName);
         List<String> responsiveNodes = new ArrayList<>();
         List<String> otherNodes = new ArrayList<>();
+        List<String> cutOffNodes = new ArrayList<>();
         List<String> endRegionNodes = new ArrayList<>();
         nodesByRegion.forEach((region, nodeNames) -> {
             List<String> eligible = nodeNames.stream()
@@ -130,11 +137,13 @@ final class RelaySelector {
             String candidate = responsive.orElseGet(() -> eligible.get(random.nextInt(eligible.size())));
             if (region.equals(localRegion) || region.equals(targetRegion)) {
                 endRegionNodes.add(candidate);
+            } else if (responsive.isPresent()) {
+                responsiveNodes.add(candidate);
             } else {
-                (responsive.isPresent() ? responsiveNodes : otherNodes).add(candidate);
+                (eligible.stream().anyMatch(cutOff) ? cutOffNodes : otherNodes).add(candidate);
             }
         });
-        return Stream.of(responsiveNodes, otherNodes, endRegionNodes)
+        return Stream.of(responsiveNodes, otherNodes, cutOffNodes, endRegionNodes)
                 .flatMap(List::stream)
                 .toList();
     }

@@ -7,9 +7,11 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
@@ -41,8 +43,11 @@ public final class SessionMessenger implements Messenger {
     private final String name;
     private final String region;
     private final ClusterConfig config;
+    private final Set<String> nodeNames;
     private final RelaySelector relaySelector;
     private final RelayPool relayPool;
+    private final RelayRequester relayRequester = new RelayRequester(this);
+    private final RelayResponder relayResponder = new RelayResponder(this);
     private final MemoryBudget clientMessageBudget;
     private final Environment environment;
     private final String token;
@@ -78,6 +83,7 @@ public final class SessionMessenger implements Messenger {
         this.authenticator = authenticator;
         this.failureListener = failureListener;
         this.config = config;
+        nodeNames = config.nodes().stream().map(ClusterConfig.Node::name).collect(Collectors.toSet());
         timeouts = new LinkTimeouts(environment.timeouts());
         observerClock = new ObserverClock(environment.clock(), environment.scheduler());
         relaySelector = new RelaySelector(
@@ -85,6 +91,7 @@ public final class SessionMessenger implements Messenger {
                 region,
                 config,
                 this::isDirectlyReachable,
+                this::isCutOff,
                 environment.random(),
                 timeouts.getRetryIntervalNanos(true));
         relayPool = new RelayPool(this, config, region);
@@ -167,7 +174,17 @@ public final class SessionMessenger implements Messenger {
     }
 
     Peer getOrCreatePeer(String peerName) {
-        return peers.computeIfAbsent(peerName, _ -> new Peer(observerClock));
+        return peers.computeIfAbsent(peerName, _ -> new Peer(observerClock, timeouts));
+    }
+
+    @Nullable
+    Peer findSettledPeer(String peerName) {
+        Peer peer = peers.get(peerName);
+        return peer != null && peer.isSettled() ? peer : null;
+    }
+
+    boolean isNode(String peerName) {
+        return nodeNames.contains(peerName);
     }
 
     HeapBudget getHeap() {
@@ -208,6 +225,14 @@ public final class SessionMessenger implements Messenger {
 
     RelayPool getRelayPool() {
         return relayPool;
+    }
+
+    RelayRequester getRelayRequester() {
+        return relayRequester;
+    }
+
+    RelayResponder getRelayResponder() {
+        return relayResponder;
     }
 
     RandomGenerator getRandom() {
@@ -327,6 +352,12 @@ public final class SessionMessenger implements Messenger {
         return peer != null && peer.isReachable() && peer.getLinks().stream().noneMatch(Link::isRelayed);
     }
 
+    /** Returns whether a link of live data to {@code nodeName} has stalled, and no direct attempt has been answered. */
+    private boolean isCutOff(String nodeName) {
+        Dialer dialer = dialers.get(new DialerKey(nodeName, TrafficClass.LIVE, 0));
+        return dialer != null && dialer.hasPendingAttempts();
+    }
+
     private List<Link> listLinks() {
         List<Link> links = new ArrayList<>();
         peers.values().forEach(peer -> links.addAll(peer.getLinks()));
@@ -383,12 +414,15 @@ public final class SessionMessenger implements Messenger {
             isIdle &= link.isControl();
         }
         long observedNanos = observerClock.getNanos();
+        peers.values().forEach(Peer::sampleReachability);
+        relayResponder.sendDueOffers(observedNanos);
         relayPool.tick(observedNanos);
         for (Map.Entry<DialerKey, Dialer> entry : new ArrayList<>(dialers.entrySet())) {
             if (!entry.getValue().tick(observedNanos)) {
                 dialers.remove(entry.getKey());
             }
         }
+        relayRequester.sendDueRequests(peers, observedNanos);
         if (dialers.isEmpty() && peers.isEmpty()) {
             setTicksPerRun(0);
         } else if (isIdle && dialers.values().stream().allMatch(Dialer::isSettled)) {

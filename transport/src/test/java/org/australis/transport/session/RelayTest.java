@@ -7,8 +7,11 @@ import static org.australis.core.time.Timestamps.SECOND;
 import java.util.List;
 import org.australis.testkit.SimulatedWorld;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RelayTest {
@@ -18,11 +21,11 @@ class RelayTest {
     private final RecordingHandler serverEvents = RecordingHandler.listen(network.startNode("b"));
     private final RecordingHandler clientEvents = new RecordingHandler();
     private final Session session = client.messenger().connect("b", Service.FEED, TrafficClass.LIVE, clientEvents);
+    private List<Endpoint> relays;
 
     @BeforeEach
     void startRelays() {
-        network.startNode("c");
-        network.startNode("d");
+        relays = List.of(network.startNode("c"), network.startNode("d"));
         world.runFor(SECOND);
     }
 
@@ -82,6 +85,48 @@ class RelayTest {
     void targetBehindTwoRelaysIsReachedWithinTheDefaultBound() {
         removePathsWithOneRelay();
         awaitDelivery(3 * SECOND);
+    }
+
+    /** The search begins with c, and waits for it for 3 s. */
+    @Test
+    void peerThatHearsFromTheTargetIsUsedAtOnce() {
+        connectPeers();
+        world.getNetwork().split(List.of("a", "c"), List.of("b"));
+        awaitDelivery(1500 * MILLISECOND);
+    }
+
+    @Test
+    void relayedPeerThatHearsFromTheTargetIsTheSecondRelay() {
+        connectPeers();
+        removePathsWithOneRelay();
+        awaitDelivery(3 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4000, 4100, 4200, 4300, 4400, 4500, 4600, 4700, 4800, 4900})
+    void healingCausesNoRequestedTunnel(int outageMillis) {
+        connectPeers();
+        world.getNetwork().isolate("a");
+        world.runFor(outageMillis * MILLISECOND);
+        world.getNetwork().heal();
+
+        assertThat(world.tryRunUntil(() -> findOfferedRelay() != null, 3 * SECOND))
+                .isFalse();
+        assertThat(session.isOpen()).isTrue();
+    }
+
+    private @Nullable String findOfferedRelay() {
+        return ((SessionMessenger) client.messenger()).getRelayRequester().findOfferedRelay("b", Long.MIN_VALUE);
+    }
+
+    /** Links a to c and d, and d to b. */
+    private void connectPeers() {
+        for (Endpoint relay : relays) {
+            RecordingHandler.listen(relay);
+            client.messenger().connect(relay.name(), Service.FEED, TrafficClass.LIVE, new RecordingHandler());
+        }
+        relays.getLast().messenger().connect("b", Service.RELAY, TrafficClass.LIVE, (_, _) -> {});
+        world.runFor(2 * SECOND);
     }
 
     private void removePathsWithOneRelay() {
