@@ -75,8 +75,16 @@ final class HistoryScenario {
 
     /** The sources send all input before {@code startSecond} at once, and then run for 15 s. A step has at most 16 rows. */
     HistoryScenario(long seed, String options, String select, int startSecond) {
+        this(seed, options, select, startSecond, "");
+    }
+
+    /** {@code tableOptions} apply to the readings and the markers. */
+    HistoryScenario(long seed, String options, String select, int startSecond, String tableOptions) {
         script = new ScriptedCluster(
-                seed, new Topology(4, 4, 1), new Capacities(16, 4 << 20, 256, 32 << 20, 96 << 20, 1L << 30), "");
+                seed,
+                new Topology(4, 4, 1),
+                new Capacities(16, 4 << 20, 256, tableOptions.isEmpty() ? 32 << 20 : 4 << 10, 96 << 20, 1L << 30),
+                tableOptions);
         script.world.getNetwork().setDefaultRoundTrips(SECOND / 2000, 3 * TICK / 2);
         script.cluster.executeSql("CREATE TABLE catalogue (ts TIMESTAMP(6), stream_id INT PRIMARY KEY, amount DOUBLE)");
         List<String> tables =
@@ -122,8 +130,14 @@ final class HistoryScenario {
     }
 
     List<String> listMembers(String table) {
+        return listMembers(table, "");
+    }
+
+    /** An empty {@code region} stands for all. */
+    List<String> listMembers(String table, String region) {
         return script.cluster.getCatalog().list(PartitionEntry.KIND).stream()
                 .filter(partition -> partition.id().table().equals(table))
+                .filter(partition -> region.isEmpty() || partition.id().region().equals(region))
                 .flatMap(partition -> partition.members().stream())
                 .toList();
     }

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Fresh rows have the reachable input of a long lookback beside lagging sources, silent sources and lost replicas. The random simulation
@@ -27,6 +26,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LongLookbackTest {
     private static final String TEMPORAL_JOIN =
             "SELECT c.amount FROM readings r LEFT JOIN catalogue FOR SYSTEM_TIME AS OF r.ts AS c ON c.stream_id = r.stream_id + 3 WHERE r.stream_id + r.amount * 0 = 1";
+    private static final String LAG =
+            "SELECT amount - LAG(amount, 40) OVER (PARTITION BY stream_id ORDER BY ts) AS age FROM (SELECT * FROM readings UNION ALL SELECT * FROM markers)";
     private static final String ONE_CHAIN = "placement = 'staged', parallelism = 2, replicas = 1";
     private static final String COUNT =
             "SELECT COUNT(*) AS row_count FROM TABLE(TUMBLE(TABLE %s, DESCRIPTOR(ts), INTERVAL '%d' SECOND)) GROUP BY window_start, window_end";
@@ -170,7 +171,6 @@ class LongLookbackTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N840", withExceptions = AssertionError.class)
     void otherPartitionsGetAnUnboundedHistoryWhileAFragmentIsUnreachable() {
         HistoryScenario scenario =
                 new HistoryScenario(1, "placement = 'scattered', parallelism = 2", TEMPORAL_JOIN, 100);
@@ -181,6 +181,42 @@ class LongLookbackTest {
         scenario.runSeconds(15);
 
         assertThat(listAbsentSites(scenario)).isEmpty();
+    }
+
+    /** The early readings are trimmed, and affect no row. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void otherPartitionsGetAllVersionsWhileAFragmentIsUnreachable(int partition) {
+        HistoryScenario scenario = new HistoryScenario(
+                1, "placement = 'scattered', parallelism = 2", TEMPORAL_JOIN, 0, ", retention = '20s'");
+        scenario.runSeconds(100);
+        scenario.getQuery()
+                .listReplicas(0, partition)
+                .forEach(node -> scenario.script.world.getProcess(node).kill());
+
+        scenario.runSeconds(15);
+
+        assertThat(scenario.reader.getLastLabel())
+                .anyMatch(input -> !input.fragment().isEmpty());
+        assertThat(listAbsentSites(scenario)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", retention = '60s'"})
+    void otherPartitionsGetTheRetainedRowsOfALagWhileAFragmentIsUnreachable(String tableOptions) {
+        HistoryScenario scenario =
+                new HistoryScenario(1, "placement = 'scattered', parallelism = 2", LAG, 0, tableOptions);
+        scenario.runSeconds(150);
+        scenario.getQuery()
+                .listReplicas(0, 0)
+                .forEach(node -> scenario.script.world.getProcess(node).kill());
+
+        scenario.runSeconds(15);
+
+        assertThat(scenario.listDueRows())
+                .isNotEmpty()
+                .allSatisfy(row -> assertThat(row.values().getFirst()).isEqualTo(40.0));
+        assertThat(listAbsentSites(scenario).isEmpty()).isEqualTo(tableOptions.isEmpty());
     }
 
     @ParameterizedTest

@@ -82,7 +82,7 @@ final class HeadRole {
                 findOrStartTree(request, false);
             }
         }
-        startSuccessorsWithOmissions(demand);
+        startEmptySuccessors(demand);
         for (OwnTree own : trees) {
             boolean isMain = own.equals(mainTree);
             boolean isUsed = demand.usedTreeIds().contains(own.tree.id()) && (isMain || demand.isResultLate());
@@ -176,15 +176,19 @@ final class HeadRole {
                 .orElse(null);
     }
 
-    /** The stages have no common stable state while a fragment is absent, so a tree that lasts gets the history from the ingest logs. */
-    private void startSuccessorsWithOmissions(LaneMessage.Demand demand) {
+    /**
+     * The stages have no common stable state while a fragment is absent, and no usable one while its input is unavailable. A tree then gets
+     * the history from the ingest logs.
+     */
+    private void startEmptySuccessors(LaneMessage.Demand demand) {
         for (OwnTree own : List.copyOf(trees)) {
             if (!own.tree.hasStableRoot()
-                    && !own.tree.route().isComplete()
                     && !own.needsSuccessor
-                    && context.getNowNanos() - own.creationNanos > demandTimeoutNanos
                     && demand.timelyTreeIds().contains(own.tree.id())
-                    && own.driver.isOutdated()) {
+                    && own.driver.isOutdated()
+                    && (own.tree.route().isComplete()
+                            ? replica.classifyRootInput() == LocalReplica.RootInput.UNAVAILABLE
+                            : context.getNowNanos() - own.creationNanos > demandTimeoutNanos)) {
                 own.needsSuccessor = tryStartTree(own.tree.route(), false, own.tree.generation() + 1) != null;
             }
         }
@@ -203,7 +207,14 @@ final class HeadRole {
                 return own;
             }
         }
-        return tryStartTree(route, hasStableRoot, hasStableRoot ? findGeneration(sender.getDemand()) : 0);
+        if (!hasStableRoot) {
+            return tryStartTree(route, false, 0);
+        }
+        return switch (replica.classifyRootInput()) {
+            case READY -> tryStartTree(route, true, findGeneration(sender.getDemand()));
+            case HISTORY -> tryStartTree(route, true, Math.max(1, findGeneration(sender.getDemand())));
+            case UNAVAILABLE -> null;
+        };
     }
 
     /** A tree cannot start at once from stable lanes that follow a lagging source, so it leaves the live input to a requested one. */

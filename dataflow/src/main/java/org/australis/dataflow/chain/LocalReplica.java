@@ -49,7 +49,19 @@ public interface LocalReplica {
             boolean lacksInput,
             boolean hasSteadyLag) {}
 
+    /** How a tree with a stable root gets the input that this root has in one scan of a table, and lacks in another. */
+    enum RootInput {
+        /** There is none, or the first lane reads it in time. */
+        READY,
+        /** Only a successor has the time to read it. */
+        HISTORY,
+        /** No reachable member has all of it, so only an empty root gives true results. */
+        UNAVAILABLE
+    }
+
     Condition getCondition();
+
+    RootInput classifyRootInput();
 
     /** Returns whether no reachable member has had the new input of some stream for a session timeout. */
     boolean hasUnreachableStream();

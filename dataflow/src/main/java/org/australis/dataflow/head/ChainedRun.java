@@ -79,6 +79,9 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     /** Whether the stable lane must pause between two steps, so that a tree can fork its scans. */
     private boolean isRootAwaited;
 
+    /** The stable frontier at which a tree last ended because it had omitted some of its {@link RootWarmUp}. */
+    private long omittedRootFrontier = Timestamps.END;
+
     ChainedRun(
             HeadContext context,
             ChainHost chains,
@@ -355,16 +358,43 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
             return null;
         }
         HeadProgram selectedScans = scanProgram.selectScans(scanFilter);
-        LaneOperators root = hasStableRoot
-                ? stable.getOperators().forkScans(scanProgram, outputFrom)
-                : LaneOperators.createEmpty(
-                        selectedScans,
-                        outputFrom,
-                        Timestamps.subtract(
-                                outputFrom, isSuccessor ? selectedScans.getMaxLookback() : getWarmUpDuration()));
+        LaneOperators root;
+        if (hasStableRoot) {
+            root = stable.getOperators().forkScans(scanProgram, outputFrom);
+        } else if (isSuccessor) {
+            root = LaneOperators.createForHistory(
+                    selectedScans, query.getEntry().plan(), outputFrom);
+        } else {
+            root = LaneOperators.createEmpty(
+                    selectedScans, outputFrom, Timestamps.subtract(outputFrom, getWarmUpDuration()));
+        }
         trees.removeIf(ScanLanes::hasEnded);
-        trees.add(new ScanLanes(this, root, outputFrom, hasStableRoot, isSuccessor, log));
+        RootWarmUp warmUp = hasStableRoot ? computeRootWarmUp(outputFrom) : RootWarmUp.NONE;
+        trees.add(new ScanLanes(this, root, outputFrom, hasStableRoot, isSuccessor, warmUp, log));
         return trees.getLast();
+    }
+
+    @Override
+    public RootInput classifyRootInput() {
+        long frontier = getStableState().getOutputFrontier();
+        RootWarmUp warmUp = computeRootWarmUp(frontier);
+        if (warmUp.hasGap(union.getInputs(), LaneInput.Coverage::unavailable)) {
+            return RootInput.UNAVAILABLE;
+        }
+        return frontier == omittedRootFrontier
+                        || (scanProgram.getMaxLookback() > LaneSet.HORIZON
+                                && warmUp.hasGap(union.getInputs(), LaneInput.Coverage::unbuffered))
+                ? RootInput.HISTORY
+                : RootInput.READY;
+    }
+
+    void recordOmittedRootInput() {
+        omittedRootFrontier = getStableState().getOutputFrontier();
+    }
+
+    private RootWarmUp computeRootWarmUp(long rootTime) {
+        return RootWarmUp.compute(
+                union.getInputs().getIndex(), states.getStableState().getOperators(), scanProgram, rootTime);
     }
 
     /** A tree that need not serve the live input at once has its root where no stable lane that follows a lagging source has been yet. */

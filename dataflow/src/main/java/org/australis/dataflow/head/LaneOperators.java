@@ -14,6 +14,7 @@ import org.australis.dataflow.step.EncodedBucket;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
 import org.australis.engine.StateFootprint;
+import org.australis.engine.plan.QueryPlan;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,23 @@ final class LaneOperators {
         return new LaneOperators(program, null, Math.max(minStart, stageStart), minStart);
     }
 
+    /**
+     * Returns empty operators for the result of {@link HeadProgram#omitStage} that read all input which can affect the output of {@code plan}
+     * from {@code outputFrom} on. As at the start of a query, only versions and state that depends on the start need more than a bounded lookback.
+     */
+    static LaneOperators createForHistory(HeadProgram program, QueryPlan plan, long outputFrom) {
+        long stageStart = Timestamps.subtract(outputFrom, program.getMaxLookback());
+        List<BufferedPipeline> scans = new ArrayList<>();
+        for (HeadProgram.Scan scan : program.getScans()) {
+            long start = program.getMaxLookback() != Timestamps.END || plan.hasStartDependentState()
+                    ? stageStart
+                    : plan.computeInputStart(new QueryPlan.StageInput(true, scan.index()), outputFrom);
+            scans.add(new BufferedPipeline(
+                    scan.program(), null, Math.max(start, scan.program().start())));
+        }
+        return new LaneOperators(program, new BufferedPipeline(program.getStage(), null, stageStart), scans);
+    }
+
     /** Requires that all accepted rows have been consumed. */
     LaneOperators createFork() {
         return new LaneOperators(
@@ -69,9 +87,7 @@ final class LaneOperators {
                 scanProgram,
                 empty.stage,
                 IntStream.range(0, scans.size())
-                        .mapToObj(port -> program.getScans().get(port).stagePort() < 0
-                                ? empty.scans.get(port)
-                                : scans.get(port).createFork())
+                        .mapToObj(port -> runsScan(port) ? scans.get(port).createFork() : empty.scans.get(port))
                         .toList());
     }
 
@@ -89,6 +105,11 @@ final class LaneOperators {
                                 ? earlier.scans.get(port)
                                 : scans.get(port))
                         .toList());
+    }
+
+    /** Returns whether the stage reads the scan of {@code port}. The scans of other stages have no state here. */
+    boolean runsScan(int port) {
+        return program.getScans().get(port).stagePort() >= 0;
     }
 
     HeadProgram getProgram() {

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class LaneStates implements LaneSet.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(LaneStates.class);
 
+    private final SUnion input;
     private final LaneSet lanes;
     private final LaneMemory memory;
     private final StepExecutor executor;
@@ -31,6 +32,7 @@ final class LaneStates implements LaneSet.Listener {
             LaneMemory memory,
             StepExecutor executor,
             long nowNanos) {
+        this.input = input;
         this.memory = memory;
         hooks = input.getHooks();
         this.executor = executor;
@@ -133,7 +135,11 @@ final class LaneStates implements LaneSet.Listener {
             return false;
         }
         LOG.trace("{} forks {} from {}", parentState.getProgram().getStage().name(), child, parent);
-        LaneOperators operators = fork.startsEmpty()
+        boolean isParentUnusable = !fork.startsEmpty() && omitsRootWarmUp(parentState, fork);
+        if (isParentUnusable) {
+            child.addStreams(input.getStreams(), Timestamps.BEGINNING);
+        }
+        LaneOperators operators = fork.startsEmpty() || isParentUnusable
                 ? LaneOperators.createEmpty(parentState.getProgram(), fork.outputFrom(), fork.start())
                 : parentState.getOperators().createFork();
         LaneState childState = parent.equals(lanes.getStableLane())
@@ -166,6 +172,17 @@ final class LaneStates implements LaneSet.Listener {
         state.abandonStep();
         state.discard();
         hooks.onDiscard(lane);
+    }
+
+    /** The lanes of a tree share their root with other stages, so {@link ScanLanes} checks those. */
+    private boolean omitsRootWarmUp(LaneState parent, Fork fork) {
+        LaneOperators operators = parent.getOperators();
+        long stageCursor = operators.getStageCursor();
+        return parent.getProgram().runsStage()
+                && operators.findInputStart() < stageCursor
+                && stageCursor == getStableState().getCursor()
+                && RootWarmUp.compute(input.getInputs().getIndex(), operators, parent.getProgram(), stageCursor)
+                        .isOmittedBy(fork, input.getInputs());
     }
 
     /** Adds those of {@code addedLanes} to {@code footprints}, and returns the size of all. */

@@ -89,6 +89,7 @@ final class SUnion implements LaneInput, ScanReader.Listener {
             newInputs.close();
             return false;
         }
+        newInputs.limitHistory(inputs.getHistoryStarts());
         inputs.close();
         inputs = newInputs;
         UnaryOperator<BitSet> mapping = indexes -> newInputs.getIndex().convertFromPrevious(previousIndex, indexes);

@@ -1,6 +1,7 @@
 package org.australis.dataflow.head;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,9 +34,17 @@ final class ScanInputs {
 
     private final StreamIndex index;
 
+    /** By port, the time before which the lanes need no rows. It is empty unless {@link #limitHistory} has been called. */
+    private List<Long> historyStarts = List.of();
+
+    /** By port, the largest {@link ScanReader#findReadableFrom} since {@link #limitHistory}. */
+    private final long[] trimmedEnds;
+
     /** {@code listener} gets the indexes of {@link #getIndex}. */
     ScanInputs(InputProvider provider, DeployedQuery query, List<Integer> scansByPort, ScanReader.Listener listener) {
         streams = query.getStreams();
+        trimmedEnds = new long[scansByPort.size()];
+        Arrays.fill(trimmedEnds, Timestamps.BEGINNING);
         for (int scan : scansByPort) {
             int port = readers.size();
             versionPorts.set(port, query.getEntry().plan().readsVersions(new QueryPlan.StageInput(true, scan)));
@@ -101,6 +110,30 @@ final class ScanInputs {
         return hasOpenVersions ? plan.computeResultEnd(rowsEnd) : Timestamps.END;
     }
 
+    /** Makes {@link #findCoverage} ignore each port before its entry of {@code starts}, and report trimmed input as unavailable. */
+    void limitHistory(List<Long> starts) {
+        historyStarts = starts;
+    }
+
+    List<Long> getHistoryStarts() {
+        return historyStarts;
+    }
+
+    private InputCoverage findPortCoverage(int port, long from, long limit) {
+        ScanReader reader = readers.get(port);
+        if (!historyStarts.isEmpty()) {
+            trimmedEnds[port] = Math.max(trimmedEnds[port], reader.findReadableFrom());
+            if (from < historyStarts.get(port)) {
+                return new InputCoverage(
+                        Math.min(limit, historyStarts.get(port)), reader.getStreams(), StreamSets.EMPTY);
+            }
+            if (from < trimmedEnds[port]) {
+                return new InputCoverage(Math.min(limit, trimmedEnds[port]), StreamSets.EMPTY, StreamSets.EMPTY);
+            }
+        }
+        return reader.findCoverage(from, limit);
+    }
+
     /** See {@link LaneInput#findCoverage}. */
     LaneInput.Coverage findCoverage(long from, long limit) {
         long to = limit;
@@ -108,7 +141,7 @@ final class ScanInputs {
         BitSet unavailable = index.getFirstStreams();
         for (int port = 0; port < readers.size(); port++) {
             ScanReader reader = readers.get(port);
-            InputCoverage coverage = reader.findCoverage(from, to);
+            InputCoverage coverage = findPortCoverage(port, from, to);
             to = coverage.to();
             BitSet lacking = StreamSets.computeDifference(reader.getStreams(), coverage.buffered());
             unbuffered = StreamSets.computeUnion(unbuffered, index.convertFromTable(port, lacking));

@@ -41,6 +41,8 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     private final Runnable tickListener;
     private final long rootTime;
     private final boolean hasStableRoot;
+    private final boolean isSuccessor;
+    private final RootWarmUp rootWarmUp;
     private final Map<Lane, AnnouncedLane> announcedLanes = new HashMap<>();
     private int nextLaneNumber = LaneEvent.STABLE_ROOT + 1;
     private long outputFrontier = Timestamps.BEGINNING;
@@ -48,6 +50,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
     private boolean isNeeded;
     private boolean allowsSnapshots;
     private boolean isPaused;
+    private boolean hasOmittedRootInput;
     private boolean isClosed;
 
     /** {@code root} has output from {@code outputFrom} on. Unless {@code hasStableRoot}, it lacks all earlier input. A successor first catches up. */
@@ -57,7 +60,10 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
             long outputFrom,
             boolean hasStableRoot,
             boolean isSuccessor,
+            RootWarmUp rootWarmUp,
             EventLog log) {
+        this.isSuccessor = isSuccessor;
+        this.rootWarmUp = rootWarmUp;
         context = replica.context;
         this.replica = replica;
         DeployedQuery query = replica.query;
@@ -74,6 +80,9 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
                 timeline.getDeadlineNanos(),
                 context.ticker()::requestTick,
                 this);
+        if (isSuccessor && !hasStableRoot) {
+            union.getInputs().limitHistory(root.listScanCursors());
+        }
         driver = new LaneDriver(
                 context,
                 union,
@@ -143,9 +152,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
             return false;
         }
         if (!hasStableRoot) {
-            // An unbounded lookback would need all input that the table has retained.
-            return lanes.getLookback() != Timestamps.END
-                    && lanes.getForemostLane().getLookbackStart() < rootTime;
+            return !isSuccessor && lanes.getForemostLane().getLookbackStart() < rootTime;
         }
         Lane historyLane = lanes.findHistoryLane();
         long stableFrontier = replica.lanes.getStableLane().getFrontier();
@@ -190,7 +197,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
 
     @Override
     public boolean hasEnded() {
-        return isClosed || (!hasStableRoot && isCatchingUp() && isInputTrimmed());
+        return isClosed || hasOmittedRootInput;
     }
 
     @Override
@@ -205,7 +212,12 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
 
     @Override
     public long limitStep(Lane lane, long limit) {
-        isPaused = !isNeeded || !log.isWritable();
+        if (!hasOmittedRootInput
+                && rootWarmUp.isOmittedBy(lane, union.getInputs().getIndex())) {
+            hasOmittedRootInput = true;
+            replica.recordOmittedRootInput();
+        }
+        isPaused = !isNeeded || !log.isWritable() || hasOmittedRootInput;
         return isPaused || lane.equals(lanes.getStableLane()) ? Timestamps.BEGINNING : limit;
     }
 
@@ -250,16 +262,12 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
                 label.equals(lane.label) ? null : label,
                 errors.scanErrorCount(),
                 rows));
-        if (labeledSpan != null) {
+        // The labels of an empty successor do not name the input that it has left out as too old to matter.
+        if (labeledSpan != null && (hasStableRoot || !isSuccessor)) {
             driver.getConfirmer().recordTentativeOutput(lane.number, state, labeledSpan, errors);
         }
         lane.label = label;
         outputFrontier = Math.max(outputFrontier, span.to());
-    }
-
-    private boolean isInputTrimmed() {
-        long cursor = lanes.getForemostLane().getCursor();
-        return union.getInputs().getReaders().stream().anyMatch(reader -> reader.isTrimmed(cursor));
     }
 
     private void confirmOutput() {

@@ -108,6 +108,10 @@ final class StreamIndex {
         return scansByPort.get(port);
     }
 
+    String getTable(int port) {
+        return tables.get(port);
+    }
+
     /** Returns the sum over all scans of the query. */
     long getMembershipVersion() {
         return membershipVersion;

@@ -2,7 +2,7 @@ package org.australis.dataflow.input;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.InputMessage;
 
@@ -25,13 +25,18 @@ final class Refusals {
         refusalsByNode.values().removeIf(refusal -> time < refusal.readableFrom());
     }
 
-    /** See {@link ScanReader#isTrimmed}. */
-    boolean isTrimmed(long time) {
-        Predicate<String> hasRefused = node ->
-                refusalsByNode.containsKey(node) && refusalsByNode.get(node).readableFrom() > time;
-        return !refusalsByNode.isEmpty()
-                && links.getCandidates().stream().anyMatch(hasRefused)
-                && links.getCandidates().stream().filter(links::mayRespond).allMatch(hasRefused);
+    /** See {@link ScanReader#findReadableFrom}. */
+    long findReadableFrom() {
+        if (refusalsByNode.isEmpty()) {
+            return Timestamps.BEGINNING;
+        }
+        ToLongFunction<String> readableFrom = node ->
+                refusalsByNode.containsKey(node) ? refusalsByNode.get(node).readableFrom() : Timestamps.BEGINNING;
+        long latest = links.getCandidates().stream().mapToLong(readableFrom).reduce(Timestamps.BEGINNING, Math::max);
+        return links.getCandidates().stream()
+                .filter(links::mayRespond)
+                .mapToLong(readableFrom)
+                .reduce(latest, Math::min);
     }
 
     /** See {@link ScanReader#findRetainedFrom}. */

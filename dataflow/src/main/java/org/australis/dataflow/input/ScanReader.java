@@ -83,7 +83,12 @@ public interface ScanReader {
     List<MissingInput> findStallCause();
 
     /** Returns whether all responsive members of some region have refused a read at {@code time}, because they lack its rows. */
-    boolean isTrimmed(long time);
+    default boolean isTrimmed(long time) {
+        return findReadableFrom() > time;
+    }
+
+    /** Returns the time before which {@link #isTrimmed} holds, or {@code BEGINNING}. */
+    long findReadableFrom();
 
     /** Like {@link #isTrimmed}, but every member of the region has refused, and none can still get the rows from another node. */
     boolean isTrimmedEverywhere(long time);

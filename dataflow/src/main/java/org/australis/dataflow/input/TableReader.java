@@ -147,8 +147,8 @@ final class TableReader implements ScanReader {
     }
 
     @Override
-    public boolean isTrimmed(long time) {
-        return refusals.stream().anyMatch(refusal -> refusal.isTrimmed(time));
+    public long findReadableFrom() {
+        return refusals.stream().mapToLong(Refusals::findReadableFrom).reduce(Timestamps.BEGINNING, Math::max);
     }
 
     @Override

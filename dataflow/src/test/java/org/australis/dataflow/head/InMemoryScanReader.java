@@ -151,8 +151,8 @@ final class InMemoryScanReader implements ScanReader {
     }
 
     @Override
-    public boolean isTrimmed(long time) {
-        return false;
+    public long findReadableFrom() {
+        return Timestamps.BEGINNING;
     }
 
     @Override
