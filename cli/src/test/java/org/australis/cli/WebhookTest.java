@@ -71,6 +71,28 @@ class WebhookTest extends SingleNodeFixture {
         assertThat(requests).isEmpty();
     }
 
+    /** The standby's renewals become visible when the query is gone. */
+    @Test
+    void standbyLeasesTheRecordWhileThePublisherIsPaused() throws Exception {
+        createTable("leased", 1);
+        runCommand("ingest", "leased", writeFile("1,1,10"), "--until", formatTime(2))
+                .assertSuccess();
+        Object[] command = {"publish", "leased_rows", "--webhook", getUrl()};
+        acceptedRequestLimit = 0;
+
+        try (CommandProcess first = startCommand(command)) {
+            first.waitForOutput("status 503");
+            first.sendSignal("STOP");
+            try (CommandProcess standby = startCommand(command)) {
+                standby.waitForOutput("waiting to take over");
+                runCommand("sql", "-e", "DROP QUERY leased_rows PURGE").assertSuccess();
+                standby.waitForOutput("cannot lease the record of leased_rows");
+            } finally {
+                first.sendSignal("KILL");
+            }
+        }
+    }
+
     @Test
     void badArgumentsSendNothing() throws IOException {
         createTable("unhooked", 1);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryDroppedException;
@@ -23,6 +24,7 @@ public final class AlertSubscriber implements AutoCloseable {
     private final Consumer<QueryEvent.Status> statusListener;
     private final AlertStore store;
     private final Subscriber subscriber;
+    private LongConsumer resumePositionListener = _ -> {};
 
     /** Opens the state file and subscribes. {@code statusListener} runs inside {@link #readChanges}. */
     public AlertSubscriber(
@@ -44,6 +46,12 @@ public final class AlertSubscriber implements AutoCloseable {
             store.close();
             throw exception;
         }
+    }
+
+    /** Reports the time from which the state file needs the record: at once, and then inside {@link #readChanges}. */
+    public void setResumePositionListener(LongConsumer listener) {
+        resumePositionListener = listener;
+        updateResumePosition();
     }
 
     /** Returns the query's description. It does not wait once a change has been returned. */
@@ -132,6 +140,7 @@ public final class AlertSubscriber implements AutoCloseable {
     private void updateResumePosition() {
         if (options.stateFile() != null) {
             subscriber.setResumePosition(store.getStableFrontier());
+            resumePositionListener.accept(store.getStableFrontier());
         }
     }
 

@@ -1,20 +1,25 @@
 package org.australis.connectors.webhook;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.australis.client.AustralisClient;
 import org.australis.client.json.EventJsonWriter;
 import org.australis.client.lifecycle.AlertChange;
 import org.australis.client.lifecycle.AlertOptions;
 import org.australis.client.lifecycle.AlertSubscriber;
+import org.australis.client.subscriber.RecordCursor;
+import org.australis.core.AustralisException;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
+import org.australis.protocol.admin.AdminMethods.RecordLease;
 import org.australis.runtime.Directories;
 
 /** Posts the alert changes of a query in order, each at least once and always with the same idempotency key. */
@@ -37,14 +42,14 @@ public final class WebhookPublisher {
             throws IOException, InterruptedException {
         Path stateFile = Objects.requireNonNull(options.stateFile()).toAbsolutePath();
         Directories.createPrivate(stateFile.resolveSibling(".").normalize());
-        try (FileChannel lock = FileChannel.open(
-                Path.of(stateFile + ".publisher-lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            if (lock.tryLock() == null) {
+        try (PublisherLock lock = new PublisherLock(stateFile)) {
+            if (!lock.tryAcquire()) {
                 messages.accept("another publisher uses " + stateFile + "; waiting to take over");
-                lock.lock();
+                leaseRecordUntilAcquired(query, lock);
                 messages.accept("taking over");
             }
             try (AlertSubscriber subscriber = new AlertSubscriber(client, query, options, _ -> {})) {
+                subscriber.setResumePositionListener(lock::writePosition);
                 for (List<AlertChange> changes = subscriber.readChanges();
                         !changes.isEmpty();
                         changes = subscriber.readChanges()) {
@@ -52,6 +57,29 @@ public final class WebhookPublisher {
                     postChanges(subscriber, changes);
                 }
             }
+        }
+    }
+
+    /** A paused holder of {@code lock} renews no lease, and retention would trim the rows that it has yet to post. */
+    private void leaseRecordUntilAcquired(String query, PublisherLock lock) throws IOException {
+        long readerId = ThreadLocalRandom.current().nextLong();
+        // A renewal can wait for an unreachable cluster, which must not delay the takeover.
+        ScheduledExecutorService renewals =
+                Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+        try {
+            var _ = renewals.scheduleWithFixedDelay(
+                    () -> renewLease(query, readerId, lock), 0, RecordLease.RENEWAL_PERIOD_NANOS, TimeUnit.NANOSECONDS);
+            lock.acquire();
+        } finally {
+            renewals.shutdown();
+        }
+    }
+
+    private void renewLease(String query, long readerId, PublisherLock lock) {
+        try {
+            lock.readPosition().ifPresent(position -> client.leaseRecord(query, readerId, new RecordCursor(position)));
+        } catch (AustralisException | IOException exception) {
+            messages.accept("cannot lease the record of " + query + ": " + exception.getMessage());
         }
     }
 
