@@ -41,6 +41,19 @@ class NetworkFaultTest {
     }
 
     @Test
+    void queryThatReadsNothingFromACutOffRegionStaysStableForTenMinutes() {
+        Simulation simulation = new Simulation(1, new Topology(4, 2, 1), List.of(FIRST_SITE, TUMBLE));
+        long splitTime = simulation.getEventTime();
+        simulation.getNetwork().isolate("r2");
+        simulation.runFor(600 * SECOND);
+        assertThat(simulation
+                        .getSubscriber(FIRST_SITE, "r1")
+                        .countEvents(QueryEvent.Tentative.class, splitTime + 5 * SECOND))
+                .isZero();
+        simulation.verify();
+    }
+
+    @Test
     void halfSplitKeepsBothSidesAnswering() {
         QuerySpec events = QuerySpec.of(QueryTemplate.ALL_EVENTS, "regions = 'r1,r4'");
         Simulation simulation = new Simulation(2, new Topology(4, 2, 1), Scenarios.listAllQueries("regions = 'r1,r4'"));

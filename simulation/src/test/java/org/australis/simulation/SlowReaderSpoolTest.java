@@ -18,7 +18,6 @@ import org.australis.protocol.feed.FeedState;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowReaderSpoolTest {
     private static final int SECOND_COUNT = 300;
@@ -48,7 +47,6 @@ class SlowReaderSpoolTest {
     }
 
     @Test
-    @ExpectedToFail(value = "U17", withExceptions = AssertionError.class)
     void newReaderOfAnOldRecordIsNotStableAfterASecond() {
         readRecordSlowly();
 

@@ -506,7 +506,8 @@ public final class QuerySubscription {
         boolean hasUndeliveredOutput = sequencer != null && sequencer.getStableFrontier() < frontier;
         boolean isBehind = stallDetector.checkBehind(
                 live != null && live.isProducerBehind(),
-                () -> hasUndeliveredOutput || live == null || !live.hasResponsiveReplica() || live.hasStableBacklog(),
+                live != null && live.hasResponsiveReplica(),
+                hasUndeliveredOutput || (live != null && live.hasStableBacklog()),
                 description.maxDelayNanos());
         statusTracker.recordBacklog(
                 isBehind ? describeOutput(description, MissingInput.Cause.BACKLOG, frontier) : null);

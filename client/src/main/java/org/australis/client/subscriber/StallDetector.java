@@ -2,7 +2,6 @@ package org.australis.client.subscriber;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
@@ -22,6 +21,9 @@ final class StallDetector {
 
     /** Healthy output is younger than this, whatever the {@code max_delay}. */
     private static final long MIN_DELAYED_AGE_NANOS = 1500 * Timestamps.MILLISECOND;
+
+    /** A new subscription reports the backlog of its start after this time, before it would first repeat its initial state. */
+    private static final long INITIAL_BACKLOG_NANOS = 800 * Timestamps.MILLISECOND;
 
     private final Clock clock;
     private final long pollPeriodNanos;
@@ -43,6 +45,10 @@ final class StallDetector {
     private long lastBacklogNanos = Long.MIN_VALUE;
 
     private long deliveredOriginNanos = OriginTimeline.NO_ORIGIN;
+
+    /** Whether the subscription has delivered recent output, or all that its replicas had. */
+    private boolean hasCaughtUp;
+
     private List<MissingInput> stallCause = List.of();
 
     StallDetector(Clock clock, long pollPeriodNanos) {
@@ -98,6 +104,7 @@ final class StallDetector {
                     ? clock.monotonicNanos()
                     : lastBacklogNanos;
         }
+        boolean wasStalled = !stallCause.isEmpty();
         List<MissingInput> report = Objects.requireNonNullElse(receiver.findReportedStall(absenceSupplier), stallCause);
         if (!report.isEmpty()) {
             // A replica that is silent or starting may deliver before any row is late.
@@ -110,17 +117,31 @@ final class StallDetector {
         } else if (stallCause.isEmpty()) {
             stallCause = List.of(absenceSupplier.get());
         }
+        if (!wasStalled && !stallCause.isEmpty()) {
+            // A replica that returns or restarts reports no stall at first. Output from before the stall is no sign of
+            // its end.
+            lastBacklogNanos = Long.MIN_VALUE;
+        }
         return stallCause;
     }
 
-    /** Returns whether no input of the last {@code maxDelayNanos} has extended the delivered output, although output is due. */
-    boolean checkBehind(boolean isProducerBehind, BooleanSupplier hasBacklog, long maxDelayNanos) {
+    /**
+     * Returns whether no input of the last {@code maxDelayNanos} has extended the delivered output, although output is due.
+     *
+     * @param hasBacklog whether stable output is known to exist that has not been delivered
+     */
+    boolean checkBehind(
+            boolean isProducerBehind, boolean hasResponsiveReplica, boolean hasBacklog, long maxDelayNanos) {
         lastProducerCurrentNanos = isProducerBehind ? lastProducerCurrentNanos : clock.monotonicNanos();
         long overdueNanos = findOverdueNanos(maxDelayNanos);
+        hasCaughtUp |= deliveredOriginNanos >= overdueNanos || (hasResponsiveReplica && !hasBacklog);
+        if (!hasCaughtUp && hasBacklog && clock.monotonicNanos() - creationNanos >= INITIAL_BACKLOG_NANOS) {
+            return true;
+        }
         if (newestOriginNanos != OriginTimeline.NO_ORIGIN) {
             return Math.min(outputEndOriginNanos, Math.max(creationNanos, deliveredOriginNanos)) < overdueNanos;
         }
-        if (lastBacklogNanos < overdueNanos && !hasBacklog.getAsBoolean()) {
+        if (lastBacklogNanos < overdueNanos && hasResponsiveReplica && !hasBacklog) {
             lastIdleNanos = clock.monotonicNanos();
         }
         return lastIdleNanos < overdueNanos

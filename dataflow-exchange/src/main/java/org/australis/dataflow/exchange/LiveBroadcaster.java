@@ -58,6 +58,7 @@ public final class LiveBroadcaster {
         final ArrayDeque<Long> deferredSequences = new ArrayDeque<>();
 
         long nextSequence;
+        long announcedOriginNanos = OriginTimeline.NO_ORIGIN;
         boolean skippedSegments = true;
         boolean needsStatus = true;
         /** Whether it has fallen behind the history since its last status. */
@@ -106,8 +107,9 @@ public final class LiveBroadcaster {
     public void addSubscriber(Session session, long from) {
         pushHeldData();
         expireHistory();
-        subscribers.put(session, new Subscriber(session, from, firstSequence));
-        onWritable(session);
+        Subscriber subscriber = new Subscriber(session, from, firstSequence);
+        subscribers.put(session, subscriber);
+        sendPending(subscriber);
     }
 
     public void removeSubscriber(Session session) {
@@ -117,6 +119,7 @@ public final class LiveBroadcaster {
     public void onWritable(Session session) {
         Subscriber subscriber = subscribers.get(session);
         if (subscriber != null) {
+            announceDelayedInput(subscriber);
             sendPending(subscriber);
         }
     }
@@ -296,6 +299,19 @@ public final class LiveBroadcaster {
     private void sendToAll() {
         for (Subscriber subscriber : subscribers.values()) {
             sendPending(subscriber);
+        }
+    }
+
+    /** A subscriber whose connection is saturated would otherwise take the age of its output for a stall. */
+    private void announceDelayedInput(Subscriber subscriber) {
+        long index = subscriber.nextSequence - firstSequence;
+        long originNanos = Math.max(inputOriginNanos, outputOriginNanos);
+        if (index >= 0
+                && index < history.size()
+                && endpoint.monotonicNanos() - history.get((int) index).publishNanos() > HEALTHY_LEAD_NANOS
+                && originNanos > subscriber.announcedOriginNanos) {
+            subscriber.announcedOriginNanos = originNanos;
+            subscriber.session.send(new FeedMessage.InputOrigin(originNanos)::write);
         }
     }
 

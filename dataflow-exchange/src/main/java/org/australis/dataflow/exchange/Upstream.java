@@ -195,6 +195,7 @@ final class Upstream implements SessionHandler {
                 receiver.recordInputOrigin(convertOrigin(status.inputOriginNanos()));
                 receiver.acceptProgress(status.skippedSegments());
             }
+            case FeedMessage.InputOrigin input -> receiver.recordInputOrigin(convertOrigin(input.originNanos()));
             case FeedMessage.Confirm confirmation -> {
                 stableFrontier = Math.max(stableFrontier, confirmation.span().to());
                 receiver.acceptConfirmation(confirmation);

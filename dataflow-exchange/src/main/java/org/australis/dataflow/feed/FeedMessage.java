@@ -31,6 +31,9 @@ public sealed interface FeedMessage {
             boolean skippedSegments)
             implements FeedMessage {}
 
+    /** Like {@link Status#inputOriginNanos}. It overtakes the segments that wait for credit, which the frontiers of a status must not. */
+    record InputOrigin(long originNanos) implements FeedMessage {}
+
     /** The stable rows of a span that was sent as tentative have this digest. It also announces the span's end as the stable frontier. */
     record Confirm(Span span, long digest) implements FeedMessage {}
 
@@ -80,6 +83,10 @@ public sealed interface FeedMessage {
                 writer.writeLong(message.span().to());
                 writer.writeLong(message.digest());
             }
+            case InputOrigin message -> {
+                writer.writeByte(8);
+                writer.writeLong(message.originNanos());
+            }
             case FetchDone _ -> writer.writeByte(2);
             case Trimmed message -> {
                 writer.writeByte(3);
@@ -125,6 +132,7 @@ public sealed interface FeedMessage {
             case 5 -> new Replaced(reader.readLong());
             case 6 -> new Damaged(reader.readLong(), reader.readBoolean());
             case 7 -> new Confirm(readSpan(reader), reader.readLong());
+            case 8 -> new InputOrigin(reader.readLong());
             default -> throw reader.createError("unknown feed message type " + type);
         };
     }

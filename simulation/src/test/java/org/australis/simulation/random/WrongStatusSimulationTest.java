@@ -6,7 +6,6 @@ import org.australis.simulation.invariant.Violation.Severity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds of the soak that have shown bugs in the status. */
 class WrongStatusSimulationTest {
@@ -32,7 +31,6 @@ class WrongStatusSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N992", withExceptions = AssertionError.class)
     void queryWhoseReplicaCrashesWhileItsSourceIsSilentIsStalled() {
         verifySeed(94001230, Severity.WRONG_STATUS);
     }
