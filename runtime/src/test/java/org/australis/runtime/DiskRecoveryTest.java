@@ -120,7 +120,8 @@ class DiskRecoveryTest {
     /** The clock stands still, so a longer timeout would never expire. */
     @Test
     void appendToAFullQueueWaitsForAStalledDiskForAtMostTenSeconds() {
-        long startNanos = new SystemClock().monotonicNanos();
+        // Later than any reading of the running clock, which starts at 0.
+        long startNanos = 3600 * Timestamps.SECOND;
         frozenNanos.set(startNanos);
         disk.stall();
         Storage.File file = storage.open("new");
