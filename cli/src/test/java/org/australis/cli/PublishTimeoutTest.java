@@ -20,7 +20,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -54,7 +53,7 @@ class PublishTimeoutTest extends SingleNodeFixture {
     private static final int ALL_BUT_LAST_BATCH = Integer.MAX_VALUE;
     private static final AtomicReference<Callable<?>> SUSPENSION = new AtomicReference<>();
     private static final AtomicReference<Callable<?>> CONSUMER_CREATION_ACTION = new AtomicReference<>();
-    private static final AtomicBoolean HAS_UNRESOLVED_BROKER = new AtomicBoolean();
+    private static final AtomicReference<Runnable> UNRESOLVED_BROKER_ACTION = new AtomicReference<>();
     private static KafkaBroker broker;
 
     /** Runs {@link #SUSPENSION} once, before the last record of a transaction. The state topic's consumer loads it too. */
@@ -88,7 +87,9 @@ class PublishTimeoutTest extends SingleNodeFixture {
         @Override
         public void configure(Map<String, ?> settings) {
             isRepairProducer = String.valueOf(settings.get("transactional.id")).endsWith(".repair");
-            if (HAS_UNRESOLVED_BROKER.getAndSet(false)) {
+            Runnable outageAction = UNRESOLVED_BROKER_ACTION.getAndSet(null);
+            if (outageAction != null) {
+                outageAction.run();
                 throw new ConfigException("No resolvable bootstrap urls given in bootstrap.servers");
             }
             Callable<?> action =
@@ -121,11 +122,26 @@ class PublishTimeoutTest extends SingleNodeFixture {
     @Test
     void aBrokerNameThatDoesNotResolveInAnOutageIsRetried() throws Exception {
         SUSPENSION.set(() -> {
-            HAS_UNRESOLVED_BROKER.set(true);
+            UNRESOLVED_BROKER_ACTION.set(() -> {});
             return waitForAbort("unresolved");
         });
         assertThat(publishRow("unresolved").assertSuccess().errors())
                 .contains("Failed to construct kafka producer; retrying", "published 1 records");
+    }
+
+    @Test
+    void aPublisherThatIsReplacedInAnOutageDoesNotFenceItsSuccessor() throws Exception {
+        try (KafkaProducer<String, String> successor = broker.createProducer(Map.of("transactional.id", "retrying"))) {
+            SUSPENSION.set(() -> {
+                UNRESOLVED_BROKER_ACTION.set(successor::initTransactions);
+                return waitForAbort("retrying");
+            });
+            publishRow("retrying").assertFailure("; retrying", "another publisher has taken over");
+            successor.beginTransaction();
+            successor.send(new ProducerRecord<>("retrying", "record of the successor"));
+            successor.commitTransaction();
+        }
+        assertThat(readFirstValues("retrying")).containsExactly("record of the successor");
     }
 
     @Test

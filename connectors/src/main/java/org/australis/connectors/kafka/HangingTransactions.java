@@ -81,16 +81,17 @@ final class HangingTransactions implements AutoCloseable {
         transactionalId = output.transactionalId();
     }
 
-    /** Returns whether the last transaction has committed. Call it before {@code initTransactions}, at which the coordinator forgets it. */
-    boolean hasCommitted() throws InterruptedException {
+    /** Returns the last transaction, or null. Call it before {@code initTransactions}, at which the coordinator forgets it. */
+    @Nullable
+    TransactionDescription findLastTransaction() throws InterruptedException {
         try {
-            return describeTransaction(transactionalId).state() == TransactionState.COMPLETE_COMMIT;
+            return describeTransaction(transactionalId);
         } catch (KafkaException exception) {
             if (exception.getCause() instanceof TimeoutException timeout) {
                 throw timeout;
             }
             // The id is new, or initTransactions reports the same error.
-            return false;
+            return null;
         }
     }
 
@@ -126,7 +127,7 @@ final class HangingTransactions implements AutoCloseable {
     /** Call it after {@code initTransactions}, and before any transaction. */
     void requireNoSuccessor() throws InterruptedException {
         if (describeTransaction(transactionalId).state() != TransactionState.EMPTY) {
-            throw new KafkaException("another publisher has taken over transactional id '" + transactionalId + "'");
+            throw TakeoverDetector.createTakeoverError(transactionalId);
         }
     }
 

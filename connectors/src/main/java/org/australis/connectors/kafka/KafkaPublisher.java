@@ -40,6 +40,7 @@ public final class KafkaPublisher {
     private final KafkaOutput output;
     private final Consumer<String> messages;
     private final StateTopic stateTopic;
+    private final TakeoverDetector takeoverDetector;
     private final long queryId;
     private boolean hasConnected;
 
@@ -56,6 +57,7 @@ public final class KafkaPublisher {
     public KafkaPublisher(AustralisClient client, KafkaOutput output, Consumer<String> messages) {
         this.client = client;
         this.output = output;
+        takeoverDetector = new TakeoverDetector(output);
         queryId = client.describeQuery(output.query()).firstId();
         this.messages = line -> messages.accept(output.query() + ": " + line);
         stateTopic = new StateTopic(output, queryId, this.messages);
@@ -90,12 +92,18 @@ public final class KafkaPublisher {
 
     private void publishUntilEnd(HangingTransactions transactions) throws InterruptedException {
         TransactionRepairer repairer = new TransactionRepairer(output, stateTopic, transactions, messages);
-        if (transactions.hasCommitted()) {
-            hasConnected = true;
-            repairer.repairLastCommit();
+        TransactionDescription last = transactions.findLastTransaction();
+        if (last != null) {
+            takeoverDetector.requireNoSuccessor(last.transactionTimeoutMs());
+            if (last.state() == TransactionState.COMPLETE_COMMIT) {
+                hasConnected = true;
+                repairer.repairLastCommit();
+            }
         }
-        try (TransactionWriter writer = new TransactionWriter(output.settings(), output.transactionalId())) {
+        try (TransactionWriter writer = new TransactionWriter(
+                output.settings(), output.transactionalId(), takeoverDetector.getTimeoutMillis())) {
             hasConnected = true;
+            takeoverDetector.recordOwnership();
             Connection connection = new Connection(writer, transactions);
             List<byte[]> state = repairer.loadRepairedState();
             writer.adoptRanges(repairer.fetchStoredRanges());

@@ -7,10 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.australis.core.AustralisException;
@@ -85,8 +88,16 @@ public final class KafkaSettings {
         return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
-    KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
+    int getTransactionTimeoutMillis() {
+        ConfigDef.ConfigKey key = Objects.requireNonNull(
+                ProducerConfig.configDef().configKeys().get(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG));
+        return Math.max(1, (Integer)
+                ConfigDef.parseType(key.name, properties.getOrDefault(key.name, key.defaultValue), key.type));
+    }
+
+    KafkaProducer<byte[], byte[]> createProducer(String transactionalId, int transactionTimeoutMillis) {
         Map<String, Object> config = new HashMap<>(properties);
+        config.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, transactionTimeoutMillis);
         config.putAll(Map.of("transactional.id", transactionalId, "enable.idempotence", "true", "acks", "all"));
         return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
     }

@@ -249,7 +249,8 @@ final class TransactionRepairer {
     /** A new producer aborts a transaction that another publisher has begun meanwhile, and that marker can be lost too. */
     private TransactionWriter beginCopy() throws InterruptedException {
         String id = transactions.findFreeRepairId(listPartitions());
-        TransactionWriter writer = new TransactionWriter(output.settings(), id);
+        TransactionWriter writer =
+                new TransactionWriter(output.settings(), id, output.settings().getTransactionTimeoutMillis());
         try {
             if (transactions.findFreeRepairId(listPartitions()).length() > id.length()) {
                 throw new TimeoutException("transactional id '" + id + "' has an open transaction");

@@ -19,8 +19,8 @@ final class TransactionWriter implements AutoCloseable {
     private final Map<TopicPartition, List<OffsetRange>> lastRanges = new HashMap<>();
 
     /** Stops every earlier producer of {@code transactionalId}, and ends its transaction. */
-    TransactionWriter(KafkaSettings settings, String transactionalId) {
-        producer = settings.createProducer(transactionalId);
+    TransactionWriter(KafkaSettings settings, String transactionalId, int timeoutMillis) {
+        producer = settings.createProducer(transactionalId, timeoutMillis);
         try {
             producer.initTransactions();
         } catch (RuntimeException exception) {
