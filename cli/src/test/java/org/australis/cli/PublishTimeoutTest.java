@@ -138,7 +138,9 @@ class PublishTimeoutTest extends SingleNodeFixture {
             });
             publishRow("retrying").assertFailure("; retrying", "another publisher has taken over");
             successor.beginTransaction();
-            successor.send(new ProducerRecord<>("retrying", "record of the successor"));
+            successor
+                    .send(new ProducerRecord<>("retrying", "record of the successor"))
+                    .get();
             successor.commitTransaction();
         }
         assertThat(readFirstValues("retrying")).containsExactly("record of the successor");
