@@ -1,16 +1,22 @@
 package org.australis.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDateTime;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.australis.client.AustralisClient;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.time.Timestamps;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.Directories;
 import org.australis.server.NodeServer;
@@ -46,6 +52,56 @@ class UncommittedRestartTest {
                 for (int day = 3; day <= 4; day++) {
                     SingleNodeFixture.appendText(file, "2026-01-0" + day + "\n");
                     agent.waitForOutput("rows read " + (day - 2) + ", sent " + (day - 2) + ", acknowledged 0");
+                }
+            }
+        }
+    }
+
+    /** The node that restarts alone cannot become the primary. A changed second row contradicts the record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(180)
+    void repeatedInputGivesTentativeRowsWithoutAPrimary(boolean contradictsRecord, @TempDir Path directory)
+            throws Exception {
+        ClusterDirectory cluster = createCluster(directory);
+        String rows = "ts\n2026-01-01\n2026-01-02\n";
+        Path file = Files.writeString(directory.resolve("live.csv"), rows);
+        try (NodeServer _ = NodeServer.start(cluster, "n0");
+                NodeServer _ = NodeServer.start(cluster, "n1")) {
+            String sql =
+                    "CREATE TABLE t (ts TIMESTAMP(6)); CREATE STREAM 's' INTO t; CREATE QUERY q AS SELECT ts FROM t";
+            CommandResult.runCommand("sql", "--cluster", directory, "-e", sql).assertSuccess();
+            CommandResult.runCommand("ingest", "t", file, "--cluster", directory)
+                    .assertSuccess();
+            CommandResult.runCommand("subscribe", "q", "--until=2026-01-02", "--cluster", directory)
+                    .assertSuccess();
+        }
+        Files.writeString(file, contradictsRecord ? rows.replace("02\n", "01\n") : rows);
+        try (NodeServer _ = NodeServer.start(cluster, "n1");
+                CommandProcess agent = new CommandProcess(
+                        directory, Main.class, "ingest", "t", file, "--follow", "--cluster", directory);
+                CommandProcess subscriber =
+                        new CommandProcess(directory, Main.class, "subscribe", "q", "--cluster", directory)) {
+            LocalDateTime time = LocalDateTime.parse("2026-02-01T00:00");
+            for (int rowCount = 0; !subscriber.readOutput().contains("2026-02-") && rowCount < 300; rowCount++) {
+                SingleNodeFixture.appendText(file, time.plusMinutes(rowCount) + "\n");
+                Thread.sleep(200);
+            }
+            assertThat(subscriber.readOutput()).as(agent.readOutput()).contains("2026-02-");
+            assertThat(agent.readOutput()).doesNotContainPattern("acknowledged [1-9]");
+            try (NodeServer _ = NodeServer.start(cluster, "n0")) {
+                if (contradictsRecord) {
+                    assertThat(agent.waitForExit()).isOne();
+                }
+                Path record = directory.resolve("record.csv");
+                String until = contradictsRecord ? "2026-01-02T00:00:00.000000001Z" : "2026-02-01T00:00:01Z";
+                CommandResult.runCommand("export", "q", "--output", record, "--until", until, "--cluster", directory)
+                        .assertSuccess();
+                assertThat(record).content().hasLineCount(contradictsRecord ? 3 : 4);
+                try (AustralisClient client = AustralisClient.connect(cluster, "r01")) {
+                    assertThat(client.getStatus().streams().getFirst().findLastBoundary()
+                                    > Timestamps.fromInstant(Instant.parse("2026-02-01T00:00:00Z")))
+                            .isNotEqualTo(contradictsRecord);
                 }
             }
         }

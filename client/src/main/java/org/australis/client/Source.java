@@ -174,6 +174,20 @@ public final class Source implements AutoCloseable {
         loop.await(loop.process().compute(() -> true));
     }
 
+    /** Returns a future that completes when {@link #waitForAdmissions} would no longer wait for the segments sent so far. */
+    public CompletableFuture<Void> collectAdmissions() {
+        return loop.process().submit(sender::collectAdmissions);
+    }
+
+    /** Like {@link #send}, but only for tentative output: the rows are never committed, and are dropped if a member cannot take them at once. */
+    public void offerSegment(List<String> streams, long from, long to, Batch rows) {
+        List<String> streamNames = List.copyOf(streams);
+        loop.await(loop.process().compute(() -> {
+            sender.offerSegment(streamNames, from, to, rows);
+            return true;
+        }));
+    }
+
     /** Returns the approximate size of the segments that are neither acknowledged nor refused. */
     public long getUnacknowledgedBytes() {
         return quota.getUnacknowledgedBytes();

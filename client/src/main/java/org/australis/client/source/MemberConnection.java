@@ -125,8 +125,15 @@ final class MemberConnection {
             }
             lastCopiedId = segment.id;
             if (segment.getByteCount() <= MAX_COPIED_BYTES) {
-                liveSession.send(new SourceMessage.LiveCopy(segment.createMessage(true))::write);
+                trySendCopy(segment.createMessage(true));
             }
+        }
+    }
+
+    /** Drops the copy for lack of credit, or if it is too large. */
+    void trySendCopy(SourceMessage.Segment message) {
+        if (liveSession.isWritable() && message.rows().length <= MAX_COPIED_BYTES) {
+            liveSession.send(new SourceMessage.LiveCopy(message)::write);
         }
     }
 

@@ -111,6 +111,14 @@ final class PartitionChannel implements MemberConnection.Listener {
         sendSegments();
     }
 
+    /** Sends a copy of a segment that is not pending. The primary gets one too, since scans read from it first. */
+    void offerSegment(SourceMessage.Segment message) {
+        message.streams().stream().filter(streamSet::add).forEach(streams::add);
+        members.values().stream()
+                .filter(member -> member.equals(primary) || needsCopies(member))
+                .forEach(member -> member.trySendCopy(message));
+    }
+
     /** Forgets a segment that is complete or cancelled. */
     void removeSegment(PendingSegment segment) {
         liveSegments.remove(segment.id);

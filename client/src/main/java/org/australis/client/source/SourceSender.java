@@ -149,6 +149,23 @@ public final class SourceSender {
         return submitSegment(streams, from, to, () -> new byte[0]);
     }
 
+    /** Like {@link #send}, but only for tentative output: no member logs the rows, and nothing is stored or resent. */
+    public void offerSegment(List<String> streams, long from, long to, Batch rows) {
+        String region = regionsByStream.get(streams.getFirst());
+        if (region != null && !closed) {
+            openChannel(region)
+                    .offerSegment(new SourceMessage.Segment(
+                            0,
+                            streams,
+                            from,
+                            to,
+                            endpoint.monotonicNanos(),
+                            BatchCodec.encode(rows),
+                            pauseHandler != null,
+                            rowAssertion == RowAssertion.ALWAYS));
+        }
+    }
+
     private CompletableFuture<Void> submitSegment(List<String> streams, long from, long to, Supplier<byte[]> encoder) {
         PendingSegment segment;
         try {
@@ -244,13 +261,14 @@ public final class SourceSender {
                 return true;
             }
         }
-        channelsByRegion
-                .computeIfAbsent(
-                        region,
-                        _ -> new PartitionChannel(
-                                endpoint, table, region, timeColumn, listMembers(region), holeListener))
-                .addSegment(segment);
+        openChannel(region).addSegment(segment);
         return true;
+    }
+
+    private PartitionChannel openChannel(String region) {
+        return channelsByRegion.computeIfAbsent(
+                region,
+                _ -> new PartitionChannel(endpoint, table, region, timeColumn, listMembers(region), holeListener));
     }
 
     private @Nullable String findUnknownStream(PendingSegment segment) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,6 +32,7 @@ final class IngestRun implements AutoCloseable {
     private static final long BOUNDARY_INTERVAL_NANOS = 50 * Timestamps.MILLISECOND;
     private static final long STORE_INTERVAL_NANOS = Timestamps.SECOND;
     private static final long OUTCOME_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
+    private static final long ADMISSION_TIMEOUT_NANOS = Timestamps.SECOND;
     private static final long SEGMENT_BYTES = 512 << 10;
 
     private final IngestContext context;
@@ -219,7 +221,7 @@ final class IngestRun implements AutoCloseable {
             } else if (hasEnded || completeTime > pacedTime) {
                 TimeUnit.NANOSECONDS.sleep(timeoutNanos);
             } else {
-                readRows(feed, timeoutNanos);
+                Batch _ = readRows(feed, timeoutNanos);
                 hasEnded = feed.hasEnded();
                 completeTime = hasEnded ? endInput(feed) : feed.getBoundary();
                 if (hasEnded) {
@@ -249,10 +251,10 @@ final class IngestRun implements AutoCloseable {
     }
 
     /**
-     * Bad rows are durable before the cursor passes them. It passes a fatal one only in a capture, whose producer continues: a
+     * Returns the rows that it adds to the held ones. Bad rows are durable before the cursor passes them. It passes a fatal one only in a capture, whose producer continues: a
      * followed file may be corrected, or read again with {@code --on-error skip}.
      */
-    private void readRows(RowFeed feed, long timeoutNanos) throws InterruptedException {
+    private Batch readRows(RowFeed feed, long timeoutNanos) throws InterruptedException {
         List<Rejection> rejections = new ArrayList<>();
         Batch rows = feed.pollRows(timeoutNanos, rejections::add);
         heldRows.ownRows.addRows(rows);
@@ -281,6 +283,7 @@ final class IngestRun implements AutoCloseable {
                     .distinct()
                     .forEach(value -> fileStreams.add(context.target().getStream(value)));
         }
+        return rows;
     }
 
     /** Returns the time before which the ended input is complete. An empty file also ends the input that an earlier run has left. */
@@ -399,7 +402,29 @@ final class IngestRun implements AutoCloseable {
         return sentStreamCount > 0 && !sender.hasOmittedSpan() && cutter.isExtending();
     }
 
-    private void sendRowsBefore(long boundary, RowFeed feed) {
+    /** Live input that waits for a primary is read on and offered, until its held rows take a quarter of their memory. */
+    private void waitForAdmissions(RowFeed feed, SegmentCutter.Step step, long stepEnd) throws InterruptedException {
+        CompletableFuture<Void> admissions = spool.source.collectAdmissions();
+        boolean isLive = !options.mode().isFinite() && !recoversCapture && Double.isInfinite(options.speed());
+        if (isLive
+                && !admissions
+                        .thenApply(_ -> true)
+                        .exceptionally(_ -> true)
+                        .completeOnTimeout(false, ADMISSION_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
+                        .join()) {
+            RowOfferer offerer = new RowOfferer(spool.source, cutter, continuity, heldRows, step, stepEnd);
+            while (!admissions.isDone()
+                    && !feed.hasEnded()
+                    && heldRows.ownRows.getHeldBytes() < RowSorter.MAX_BYTES / 4) {
+                offerer.addRows(readRows(feed, BOUNDARY_INTERVAL_NANOS));
+                offerer.offerRowsBefore(feed.getBoundary());
+            }
+            recoveredRowsEnd = Math.max(recoveredRowsEnd, heldRows.getRecoveredRowsEnd());
+        }
+        spool.source.waitForAdmissions();
+    }
+
+    private void sendRowsBefore(long boundary, RowFeed feed) throws InterruptedException {
         progress.requireNoFailure();
         while (sentBoundary < boundary) {
             progress.retryWrite(feed::storeReadPosition);
@@ -416,7 +441,7 @@ final class IngestRun implements AutoCloseable {
             if (options.writesSpool() || acknowledged.getStoredBoundary() >= recoveredRowsEnd) {
                 sender.storeIntents(step, boundary, cutter.listCursors());
             }
-            sender.sendStep(step, release.to());
+            sender.sendStep(step, release.to(), () -> waitForAdmissions(feed, step, release.to()));
             sentBoundary = release.to();
         }
         spool.source.releaseHeldRows(heldRows.ownRows.getNextTime());

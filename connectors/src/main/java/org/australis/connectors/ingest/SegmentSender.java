@@ -23,6 +23,11 @@ final class SegmentSender {
     private static final long MAX_UNADMITTED_BACKLOG_BYTES = 64 << 20;
     private static final long MIN_BACKLOG_AGE_NANOS = 60 * Timestamps.SECOND;
 
+    /** Like {@link Source#waitForAdmissions}. */
+    interface AdmissionWait {
+        void waitForAdmissions() throws InterruptedException;
+    }
+
     private final IngestOptions options;
     private final Source source;
     private final IngestProgress progress;
@@ -105,13 +110,13 @@ final class SegmentSender {
 
     /**
      * Sends the step to {@code to}. Nothing new is sent to a stream until its primary has confirmed that the repeated input is
-     * identical. That needs no commit, so live input continues during a split.
+     * identical. {@code admissionWait} waits for that, which needs no commit.
      */
-    void sendStep(SegmentCutter.Step step, long to) {
+    void sendStep(SegmentCutter.Step step, long to, AdmissionWait admissionWait) throws InterruptedException {
         List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
         for (SegmentCutter.Segment segment : step.segments()) {
             if (segment.endsResend()) {
-                source.waitForAdmissions();
+                admissionWait.waitForAdmissions();
             }
             progress.requireNoFailure();
             int rowCount = segment.rows().rowCount();
@@ -121,7 +126,7 @@ final class SegmentSender {
                             ? progress.addSkippedSegment(rowCount, to, outcome)
                             : progress.addSegment(rowCount, to, outcome));
             if (segment.endsResend()) {
-                source.waitForAdmissions();
+                admissionWait.waitForAdmissions();
                 progress.requireNoFailure();
             }
             limitBacklog(segment);
