@@ -339,6 +339,26 @@ class KafkaLossTest extends SingleNodeFixture {
         assertThat(readRecordUntil(name, 9)).isEqualTo("1,11,0 1,11,1 1,11,2 1,11,8");
     }
 
+    /** A run for another table advances the group, as does one on another machine before a restore of the cluster. */
+    @Test
+    void theSpanThatAnotherRunOfTheGroupHasReadIsAGap() throws Exception {
+        createTableAndTopic("shared", 1);
+        createTable("shared_trial", 1);
+        Object[] command = createCommand("shared", "--exit-at-end", "--marker=#end", "--on-gap=abandon");
+        sendValues("shared", formatJson(0, 1), "#end " + formatTime(1));
+        runCommand(command).assertSuccess();
+        sendValues("shared", formatJson(2, 1), "#end " + formatTime(3));
+        Object[] trialCommand = command.clone();
+        trialCommand[1] = "shared_trial";
+        runCommand(trialCommand).assertSuccess();
+        sendValues("shared", formatJson(4, 1), "#end " + formatTime(5));
+
+        runCommand(command).assertSuccess();
+
+        assertThat(listStatuses("shared").getFirst().abandonedSpans()).containsExactly(GapTest.createSpan(1, 3));
+        assertThat(readRecordUntil("shared", 5)).isEqualTo("1,11,0 1,11,4");
+    }
+
     /** The operator answers the refusal by granting the operation and changing the policy at once. */
     @Test
     void aCompactionThatWasRefusedWithoutItsPolicyLeavesAGap() throws Exception {

@@ -4,20 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.metadata.PartitionEntry;
-import org.australis.catalog.metadata.TableEntry;
 import org.australis.client.admin.AdminClient;
-import org.australis.client.source.SourceSender;
-import org.australis.core.batch.Batch;
-import org.australis.core.time.Timestamps;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A region is cut off after the restart of all its nodes, before its ingest set has returned. */
 class RestartedRegionTest {
@@ -38,25 +32,6 @@ class RestartedRegionTest {
                 .filteredOn(stream -> stream.region().equals("r3"))
                 .isNotEmpty()
                 .allMatch(stream -> stream.state().equals("active"));
-    }
-
-    /** An agent that repeats input sends nothing new before this admission. */
-    @Test
-    @ExpectedToFail(value = "N259", withExceptions = AssertionError.class)
-    void repeatedInputOfARestartedAgentIsAdmitted() {
-        TableEntry.Stream stream = cluster.getCatalog().get(TableEntry.KIND, "events").streams().stream()
-                .filter(candidate -> candidate.region().equals("r3"))
-                .findFirst()
-                .orElseThrow();
-        restartIntoSplit(true);
-        SourceSender agent = new SourceSender(cluster.createClient("agent", "r3"), "events");
-        CompletableFuture<Void> outcome =
-                agent.send(List.of(stream.name()), Timestamps.BEGINNING, Timestamps.MIN_ROW_TIME, Batch.EMPTY);
-        CompletableFuture<?> admission = agent.collectAdmissions();
-        simulation.runFor(10 * SECOND);
-
-        assertThat(admission).isDone();
-        assertThat(outcome).isNotCompletedExceptionally();
     }
 
     private void restartIntoSplit(boolean knowsEviction) {

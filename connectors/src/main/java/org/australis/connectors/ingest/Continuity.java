@@ -40,6 +40,7 @@ final class Continuity {
     private long completeFrom = Timestamps.END;
     private long startBoundary = Timestamps.END;
     private long inputEnd = Timestamps.END;
+    private long resumeTime = Timestamps.BEGINNING;
 
     /** The boundary at which the run ends, once that is known. */
     private long finalBoundary = Timestamps.END;
@@ -86,6 +87,7 @@ final class Continuity {
         earliestRowTime = Math.min(earliestRowTime, earliestHeldTime);
         completeFrom = mode.isFinite() ? earliestRowTime : feed.getCompleteFrom();
         startBoundary = feed.getStartBoundary();
+        resumeTime = feed.getResumeTime();
         fillEnd = mode == Mode.FILES && startBoundary != Timestamps.END ? feed.getBoundary() : Timestamps.END;
         mayFeedRepeat = feed.mayRepeatInput();
         lostSpans = feed.listLostSpans();
@@ -166,7 +168,7 @@ final class Continuity {
             return Math.min(options.completeFrom(), needsRow ? Math.max(from, earliestRowTime) : from);
         }
         if (hasExtendedStream(point) || (options.overlap() == Overlap.REPEAT && earliestRowTime < point.heldEnd())) {
-            return start;
+            return Math.max(start, resumeTime);
         }
         long provenFrom = Math.min(options.completeFrom(), Math.min(completeFrom, inputEnd));
         boolean isDeclared = declaresGapsEmpty || options.isCompleteFromBoundary() || (point.isUnused() && !followsGap);
@@ -174,6 +176,11 @@ final class Continuity {
         long gapEnd = endsAtHeldRows ? latestGapEnd : point.gapEnd();
         long declaredFrom = Math.max(point.sentEnd(), Math.min(gapEnd, finalBoundary));
         return isDeclared ? Math.min(provenFrom, declaredFrom) : provenFrom;
+    }
+
+    /** Returns where a gap after the boundary of {@code point} would begin. Without a status, another machine's run has probably sent the span that the input omits. */
+    long findGapStart(ResumePoint point) {
+        return point.hasStoredStatus() ? Math.max(point.boundary(), resumeTime) : point.boundary();
     }
 
     /** Returns whether an earlier run of this input has set the boundary of a stream. */

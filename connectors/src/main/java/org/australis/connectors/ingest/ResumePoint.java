@@ -26,6 +26,13 @@ record ResumePoint(
         long heldEnd,
         long gapEnd,
         StreamStatus status) {
+    /** The state in a status that this machine's history has replaced. */
+    static final String STORED_STATE = "unknown";
+
+    boolean hasStoredStatus() {
+        return status.state().equals(STORED_STATE);
+    }
+
     boolean isPresent(long time) {
         return presentSpans.contains(time, time + 1);
     }

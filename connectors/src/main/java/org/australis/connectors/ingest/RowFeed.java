@@ -8,6 +8,7 @@ import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that are ready to be sorted, and the boundary that they have reached. One thread may call it. */
@@ -51,6 +52,11 @@ public interface RowFeed extends AutoCloseable {
 
     /** Returns the time from which the feed and its earlier runs have every row of the producer, or END while that is unknown. */
     long getCompleteFrom();
+
+    /** Returns the time before which the feed omits rows because an earlier run has sent them, on any machine and to any table; or BEGINNING. */
+    default long getResumeTime() {
+        return Timestamps.BEGINNING;
+    }
 
     /** Like {@link DisorderFilter#getStartBoundary}. */
     long getStartBoundary();

@@ -145,7 +145,7 @@ final class SpoolRecovery implements AutoCloseable {
                 stream.name(),
                 stream.site(),
                 stream.region(),
-                "unknown",
+                ResumePoint.STORED_STATE,
                 frontier,
                 frontier,
                 List.of(),

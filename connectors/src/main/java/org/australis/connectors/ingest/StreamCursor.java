@@ -94,14 +94,15 @@ final class StreamCursor {
     @Nullable
     Span findGap() {
         long end = Math.min(boundary, extendedFrom);
-        if (end <= gapStart) {
+        long start = Math.max(gapStart, continuity.findGapStart(resumePoint));
+        if (end <= start) {
             return null;
         }
         List<Span> holes = listMissingSpans();
         boolean extendsHole = !holes.isEmpty()
-                && holes.getLast().to() == gapStart
+                && holes.getLast().to() == start
                 && resumePoint.status().restoreTime() <= holes.getLast().from();
-        return new Span(extendsHole ? holes.getLast().from() : gapStart, end);
+        return new Span(extendsHole ? holes.getLast().from() : start, end);
     }
 
     boolean isSent(long time) {
@@ -188,7 +189,7 @@ final class StreamCursor {
         sentSpans.add(coveredFrom, isHole ? Math.min(Math.min(span.to(), to), continuity.getFillEnd()) : to);
         if (!isHole) {
             extendedFrom = coveredFrom;
-            if (provenFrom > span.from() && takeover == null) {
+            if (provenFrom > Math.max(span.from(), continuity.findGapStart(resumePoint)) && takeover == null) {
                 continuity.recordGap(resumePoint);
             }
         }

@@ -199,6 +199,13 @@ final class KafkaFeed implements RowFeed {
     }
 
     @Override
+    public long getResumeTime() {
+        return readers.values().stream()
+                .mapToLong(reader -> reader.cursor.getStart().acknowledgedTime())
+                .reduce(Timestamps.BEGINNING, Math::max);
+    }
+
+    @Override
     public long getStartBoundary() {
         return findLatestTime(PartitionCursor::getStartBoundary);
     }
