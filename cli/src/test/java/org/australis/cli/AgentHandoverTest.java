@@ -125,6 +125,38 @@ class AgentHandoverTest extends SingleNodeFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(180)
+    void aCommandWithAnotherSitesTokenLeavesTheCapture(boolean selectsSite) throws Exception {
+        String table = "tokens_" + selectsSite;
+        createTable(table, 1, 2);
+        Path path = directory.resolve(table + ".socket");
+        NodeOutage outage = new NodeOutage();
+        outage.stopNode();
+        try (CommandProcess agent =
+                startCommand("ingest", table, "--listen=unix:" + path, selectsSite ? "--site=11" : "--senders=1")) {
+            agent.waitForOutput("listening on");
+            GapTest.sendText(path, formatRows("1,1,10", "3,1,30"));
+            waitForCapturedText(table, ",1,30");
+        } finally {
+            outage.startNode();
+        }
+
+        runWithInput(
+                        selectsSite ? "" : formatRows("2,2,20"),
+                        "ingest",
+                        table,
+                        "--token-file",
+                        createSiteToken(table, 12))
+                .assertSuccess();
+        runWithInput("", "ingest", table, "--site=11", "--close", "--token-file", createSiteToken(table, 11))
+                .assertSuccess();
+
+        runWithInput("", "ingest", table, "--site=12", "--close").assertSuccess();
+        assertThat(readRecord(table)).contains("1,11,10", "1,11,30");
+    }
+
     @Test
     void aRowThatCorrectedInputRepeatsIsNotAlsoRejected() {
         createTable("resupplied", 1);
@@ -251,6 +283,15 @@ class AgentHandoverTest extends SingleNodeFixture {
         assertThat(listStatuses(table).getFirst().listHoles())
                 .anyMatch(hole -> hole.from() <= GapTest.createSpan(4, 5).from()
                         && hole.to() > GapTest.createSpan(4, 5).from());
+    }
+
+    private static Path createSiteToken(String table, int site) throws IOException {
+        String name = table.replace('_', '-') + "-" + site;
+        return Files.writeString(
+                directory.resolve(name),
+                runCommand("token", "create", name, "--role=ingest", "--sites=" + site)
+                        .assertSuccess()
+                        .output());
     }
 
     /** A shell runs {@code script} between them, after it has printed a line. */

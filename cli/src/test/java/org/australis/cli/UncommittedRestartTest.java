@@ -76,12 +76,13 @@ class UncommittedRestartTest {
             CommandResult.runCommand("subscribe", "q", "--until=2026-01-02", "--cluster", directory)
                     .assertSuccess();
         }
-        Files.writeString(file, contradictsRecord ? rows.replace("02\n", "01\n") : rows);
+        Files.writeString(file, (contradictsRecord ? rows.replace("02\n", "01\n") : rows) + "2026-01-03\n");
         try (NodeServer _ = NodeServer.start(cluster, "n1");
                 CommandProcess agent = new CommandProcess(
                         directory, Main.class, "ingest", "t", file, "--follow", "--cluster", directory);
                 CommandProcess subscriber =
                         new CommandProcess(directory, Main.class, "subscribe", "q", "--cluster", directory)) {
+            agent.waitForOutput("sent [1-9]");
             LocalDateTime time = LocalDateTime.parse("2026-02-01T00:00");
             for (int rowCount = 0; !subscriber.readOutput().contains("2026-02-") && rowCount < 300; rowCount++) {
                 SingleNodeFixture.appendText(file, time.plusMinutes(rowCount) + "\n");
@@ -97,11 +98,61 @@ class UncommittedRestartTest {
                 String until = contradictsRecord ? "2026-01-02T00:00:00.000000001Z" : "2026-02-01T00:00:01Z";
                 CommandResult.runCommand("export", "q", "--output", record, "--until", until, "--cluster", directory)
                         .assertSuccess();
-                assertThat(record).content().hasLineCount(contradictsRecord ? 3 : 4);
+                assertThat(record).content().hasLineCount(contradictsRecord ? 3 : 5);
                 try (AustralisClient client = AustralisClient.connect(cluster, "r01")) {
                     assertThat(client.getStatus().streams().getFirst().findLastBoundary()
                                     > Timestamps.fromInstant(Instant.parse("2026-02-01T00:00:00Z")))
                             .isNotEqualTo(contradictsRecord);
+                }
+            }
+        }
+    }
+
+    /** Without the voter, the agent's node cannot know whether stream 2 has been created. */
+    @ParameterizedTest
+    @ValueSource(strings = {"skip", "fail"})
+    @Timeout(180)
+    void aStreamThatMayExistBeyondASplitIsNotDeclaredEmpty(String errorPolicy, @TempDir Path directory)
+            throws Exception {
+        ClusterDirectory cluster = createCluster(directory);
+        Path file = Files.writeString(directory.resolve("live.csv"), "ts,id\n2026-01-01,1\n2026-01-02,1\n");
+        try (NodeServer _ = NodeServer.start(cluster, "n0");
+                NodeServer voter = NodeServer.start(cluster, "n1")) {
+            String sql =
+                    "CREATE TABLE t (ts TIMESTAMP(6), id INT) WITH (stream_column = 'id'); CREATE STREAM '1' INTO t";
+            CommandResult.runCommand("sql", "--cluster", directory, "-e", sql).assertSuccess();
+            try (CommandProcess agent = new CommandProcess(
+                    directory,
+                    Main.class,
+                    "ingest",
+                    "t",
+                    file,
+                    "--follow",
+                    "--all-streams",
+                    "--on-error",
+                    errorPolicy,
+                    "--cluster",
+                    directory)) {
+                agent.waitForOutput("acknowledged 1");
+                stopNode(voter);
+                SingleNodeFixture.appendText(file, "2026-01-03,2\n");
+                if (errorPolicy.equals("fail")) {
+                    agent.waitForOutput("no node can confirm that stream '2' does not exist; retrying");
+                    return;
+                }
+                agent.waitForOutput("is not a stream");
+                try (NodeServer _ = NodeServer.start(cluster, "n1")) {
+                    CommandResult.runCommand(
+                                    "sql",
+                                    "--cluster",
+                                    directory,
+                                    "-e",
+                                    "CREATE STREAM '2' INTO t WITH (start = '2026-01-02')")
+                            .assertSuccess();
+                    SingleNodeFixture.appendText(file, "2026-01-04,2\n2026-01-05,2\n");
+                    assertThat(agent.waitForOutput("not known to cover \\[2026-01-02\\S* 2026-01-04|acknowledged 3")
+                                    .group())
+                            .startsWith("not known");
                 }
             }
         }

@@ -6,10 +6,12 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.australis.client.AustralisClient;
 import org.australis.connectors.ingest.CaptureDirectory.Description;
 import org.australis.connectors.ingest.IngestOptions.Mode;
@@ -18,11 +20,13 @@ import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.InputReader;
 import org.australis.connectors.input.RejectionLog;
+import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.connectors.listen.SocketListener;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.value.Values;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.runtime.Directories;
 import org.jspecify.annotations.Nullable;
@@ -265,6 +269,7 @@ public final class Ingest implements Closeable {
             }
             try (Capture capture = Capture.tryOpenEnded(directory, description, messages)) {
                 if (capture != null
+                        && isPermitted(capture)
                         && (directory.hasFlag(CaptureDirectory.Flag.FAILED) || !tryRecoverCapture(capture))) {
                     capture.rejectRemainingLines(rejections);
                 }
@@ -295,12 +300,53 @@ public final class Ingest implements Closeable {
         if (streams.isEmpty() || !selection.isEmpty()) {
             return streams.isEmpty() || streams.stream().anyMatch(selection::selectsStream);
         }
-        List<RunDirectory> runs = getContext().registry().listDirectories().stream()
+        List<RunDirectory> runs = listRuns(directory);
+        return runs.isEmpty()
+                || streams.stream().anyMatch(stream -> runs.stream().anyMatch(run -> run.hasStream(stream.name())));
+    }
+
+    /** Returns the spools that have parsed rows of a capture. */
+    private List<RunDirectory> listRuns(CaptureDirectory directory) {
+        return getContext().registry().listDirectories().stream()
                 .filter(run -> !run.encodedStreams().isEmpty()
                         && directory.getName().equals(run.readInputState().cursorKey()))
                 .toList();
-        return runs.isEmpty()
-                || streams.stream().anyMatch(stream -> runs.stream().anyMatch(run -> run.hasStream(stream.name())));
+    }
+
+    /** Returns false for the capture of another site, whose rows this command's token would turn into bad rows. */
+    private boolean isPermitted(Capture capture) throws InterruptedException {
+        IngestTarget target = getContext().target();
+        StreamSelection selection = capture.description.options().streams();
+        List<RunDirectory> runs = listRuns(capture.directory);
+        if (!selection.isEmpty() || !runs.isEmpty()) {
+            return !target.hasForbiddenStream(stream ->
+                    selection.selectsStream(stream) || runs.stream().anyMatch(run -> run.hasStream(stream.name())));
+        }
+        return !target.hasForbiddenStream(_ -> true) || !hasOnlyForbiddenRows(capture);
+    }
+
+    /** Parses the capture without consuming it.  */
+    private boolean hasOnlyForbiddenRows(Capture capture) throws InterruptedException {
+        IngestTarget target = getContext().target();
+        TableDefinition definition = target.getTable();
+        Set<Object> values = new HashSet<>();
+        try (InputReader reader = new InputReader(
+                definition,
+                InputLayout.fromOptions(
+                        definition, capture.description.options().layoutOptions()),
+                List.of(capture.openInput(capture.directory.readCursor().state())),
+                _ -> target.createOpenAssigner())) {
+            int column = definition.streamColumn();
+            for (RowChunk chunk; column >= 0 && (chunk = reader.pollChunk(Long.MAX_VALUE)) != null; ) {
+                Batch rows = chunk.getRows();
+                IntStream.range(0, rows.rowCount())
+                        .forEach(row -> values.add(Values.readObject(
+                                rows.getColumn(column), row, definition.schema().getType(column))));
+            }
+        } catch (AustralisException _) {
+            // The rows before the error decide, and the run of their site reports it.
+        }
+        return target.hasOnlyForbiddenStreams(values);
     }
 
     private static boolean endsCapture(RuntimeException exception) {
@@ -331,7 +377,15 @@ public final class Ingest implements Closeable {
         StateFiles stateFiles = new StateFiles(options, table, String.valueOf(target.getCreationTime()));
         SpoolRegistry registry = new SpoolRegistry(stateFiles, options.spoolRoot(), table, target.getCreationTime());
         StreamLocks locks = new StreamLocks(stateFiles, stream -> commands.isReserved(target.getStreamByName(stream)));
-        context = new IngestContext(target, stateFiles, registry, locks, commands, rejections, messages);
+        context = new IngestContext(
+                target,
+                stateFiles,
+                new UnconfirmedStreams(stateFiles),
+                registry,
+                locks,
+                commands,
+                rejections,
+                messages);
         registry.listObsoleteDirectories()
                 .forEach(directory -> messages.accept(
                         directory.path() + " belongs to an earlier table of this name, and is not sent"));

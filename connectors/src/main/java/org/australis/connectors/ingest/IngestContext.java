@@ -7,6 +7,7 @@ import org.australis.connectors.input.RejectionLog;
 record IngestContext(
         IngestTarget target,
         StateFiles stateFiles,
+        UnconfirmedStreams unconfirmedStreams,
         SpoolRegistry registry,
         StreamLocks locks,
         CommandQueue queue,

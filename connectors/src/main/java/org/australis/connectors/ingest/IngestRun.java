@@ -115,7 +115,11 @@ final class IngestRun implements AutoCloseable {
             context.rejections().beginPass();
             TableDefinition table = target.getTable();
             try (RowFeed feed = feeds.openFeed(
-                    table, layout, target.createAssigner(streams, options), acquirer, context.stateFiles())) {
+                    table,
+                    layout,
+                    target.createAssigner(streams, options, context.unconfirmedStreams()),
+                    acquirer,
+                    context.stateFiles())) {
                 sendRows(feed);
                 if (recoversCapture || (options.mode() == Mode.FOLLOWED_FILE && options.writesSpool())) {
                     leaveSpool();

@@ -15,10 +15,12 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
 import org.australis.client.SourceOptions;
+import org.australis.connectors.input.RejectionLog;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -34,6 +36,10 @@ import org.jspecify.annotations.Nullable;
 final class IngestTarget {
     static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
+    private interface Listing {
+        void listStreams() throws InterruptedException;
+    }
+
     private final AustralisClient client;
     private final Consumer<String> messages;
 
@@ -44,6 +50,8 @@ final class IngestTarget {
     private final Map<Object, StreamDescription> streamsByValue = new ConcurrentHashMap<>();
     private final Map<String, StreamStatus> statuses = new ConcurrentHashMap<>();
     private volatile boolean hasRetried;
+    /** Whether the last listing may lack a stream, since its node could not reach the catalog's leader. */
+    private volatile boolean mayLackStreams;
 
     /** The regions of the streams in the last answer. */
     private final Set<String> answeringRegions = new HashSet<>();
@@ -82,7 +90,7 @@ final class IngestTarget {
 
     /** Returns the stream that has {@code value} in the stream column. */
     StreamDescription getStream(@Nullable Object value) {
-        StreamDescription stream = value == null ? null : findStream(value, System.nanoTime());
+        StreamDescription stream = value == null ? null : findConfirmedStream(value, System.nanoTime());
         if (stream == null) {
             throw new AustralisException(
                     AustralisException.Code.NOT_FOUND, "stream '" + value + "' " + describeUnknownStream());
@@ -92,6 +100,26 @@ final class IngestTarget {
 
     StreamDescription getStreamByName(String name) {
         return getStream(StreamAssigner.convertStreamName(getTable(), name));
+    }
+
+    /** Returns whether some of {@code values} name a stream, and the token permits none of those. */
+    boolean hasOnlyForbiddenStreams(Set<Object> values) {
+        List<StreamDescription> streams = values.stream()
+                .map(streamsByValue::get)
+                .filter(Objects::nonNull)
+                .toList();
+        return !streams.isEmpty() && streams.stream().noneMatch(description::permitsStream);
+    }
+
+    /** Returns an assigner that accepts the rows of all known streams, whatever the token permits. */
+    StreamAssigner createOpenAssigner() {
+        return new StreamAssigner(getTable(), List.copyOf(streamsByValue.values()), null, describeUnknownStream());
+    }
+
+    boolean hasForbiddenStream(Predicate<StreamDescription> isSelected) {
+        return streamsByValue.values().stream()
+                .filter(isSelected)
+                .anyMatch(stream -> !description.permitsStream(stream));
     }
 
     List<String> listStreamNames() {
@@ -140,9 +168,13 @@ final class IngestTarget {
 
     /**
      * Returns an assigner that accepts the rows of {@code selectedStreams}, or of any stream if that is empty, and those of
-     * later streams that {@code options} select.
+     * later streams that {@code options} select. Live input that skips bad rows does not wait until a stream's absence is confirmed,
+     * and adds its value to {@code unconfirmedStreams} instead.
      */
-    StreamAssigner createAssigner(List<StreamDescription> selectedStreams, IngestOptions options) {
+    StreamAssigner createAssigner(
+            List<StreamDescription> selectedStreams, IngestOptions options, UnconfirmedStreams unconfirmedStreams) {
+        boolean skipsRows = options.errorPolicy() == RejectionLog.ErrorPolicy.SKIP
+                && !options.mode().isFinite();
         List<StreamDescription> streams = selectedStreams.isEmpty() ? description.streams() : selectedStreams;
         String unknownStreamCause = description.callerSites().isEmpty()
                 ? describeUnknownStream()
@@ -154,7 +186,11 @@ final class IngestTarget {
                 streams.size() == 1 ? streams.getFirst() : null,
                 streams.size() == streamsByValue.size() ? unknownStreamCause : "is not listed in --stream",
                 (value, readNanos) -> {
-                    StreamDescription stream = findStream(value, readNanos);
+                    StreamDescription stream =
+                            skipsRows ? findStream(value, readNanos) : findConfirmedStream(value, readNanos);
+                    if (stream == null && mayLackStreams) {
+                        unconfirmedStreams.addValue(value);
+                    }
                     return stream != null
                                     && description.permitsStream(stream)
                                     && options.streams().matchesStream(stream)
@@ -212,12 +248,32 @@ final class IngestTarget {
         return streamsByValue.get(value);
     }
 
+    /** Like {@link #findStream}, and waits while the stream may exist beyond a split. */
+    private @Nullable StreamDescription findConfirmedStream(Object value, long readNanos) {
+        if (findStream(value, readNanos) == null && mayLackStreams) {
+            listStreams(() -> retryCall(() -> {
+                refreshStreams(System.nanoTime());
+                if (!streamsByValue.containsKey(value) && mayLackStreams) {
+                    throw new AustralisException(
+                            AustralisException.Code.UNAVAILABLE,
+                            "no node can confirm that stream '" + value + "' does not exist");
+                }
+                return value;
+            }));
+        }
+        return streamsByValue.get(value);
+    }
+
     private synchronized void refreshStreams(long readNanos) {
+        if (descriptionNanos - readNanos < 0) {
+            descriptionNanos = System.nanoTime();
+            listStreams(() -> addStreams(fetchDescription(getTable().name())));
+        }
+    }
+
+    private static void listStreams(Listing listing) {
         try {
-            if (descriptionNanos - readNanos < 0) {
-                descriptionNanos = System.nanoTime();
-                addStreams(fetchDescription(getTable().name()));
-            }
+            listing.listStreams();
         } catch (InterruptedException | AustralisException exception) {
             // The conversion of a row would take an AustralisException for a fault of that row.
             throw new UncheckedIOException(
@@ -235,6 +291,7 @@ final class IngestTarget {
         table.streams()
                 .forEach(stream ->
                         streamsByValue.put(StreamAssigner.convertStreamName(getTable(), stream.name()), stream));
+        mayLackStreams = table.mayBeStale();
     }
 
     private Map<String, StreamStatus> fetchStatuses() {

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
+import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.ClockSkew;
@@ -242,7 +243,7 @@ final class StreamAcquirer implements ChunkFilter {
             StreamDescription stream = streams.get(index);
             ResumePoint point = points.get(index);
             StreamCursor cursor = cutter.addStream(stream, point);
-            if (isTakenOver(point)) {
+            if (isTakenOver(point) || mayLackSkippedRows(stream, point)) {
                 cursor.beginTakeover();
             }
             recovery.takeHeldRows(
@@ -308,6 +309,13 @@ final class StreamAcquirer implements ChunkFilter {
                 && !options.mode().isFinite()
                 && !point.isUnused()
                 && !predecessorIds.contains(point.history().inputId());
+    }
+
+    private boolean mayLackSkippedRows(StreamDescription stream, ResumePoint point) {
+        return point.isUnused()
+                && !options.mode().isFinite()
+                && context.unconfirmedStreams()
+                        .hasValue(StreamAssigner.convertStreamName(target.getTable(), stream.name()));
     }
 
     private StreamDescription getStream(Batch rows, int row) {
