@@ -1,36 +1,21 @@
 # N427: A rotation that no agent saw lost the rest of the old file
 
-Status: open
+Status: open only for a truncation that leaves no trace
 
 Found by the operator tester, a model. The record had 80 of 120 rows after a rotation while a restarted agent waited for the cluster.
 
 **Cause.** The path was opened after every wait, and no run knew which file its predecessor had followed.
 
-**Fix.** `FollowedFiles` stores each file that has had the path and is not read to its end. A run finds it in its directory, by its inode or, for a plain or gzip copy, by the digest of
-a prefix that includes a row. It reads that file first. If it cannot, it fails before it spools a row or sends a boundary of the successor, as it does for deleted Kafka records. `--resume` accepts the gap.
-Files with a rotated name that were modified later are read next.
+**Fix.** No file is guessed ([the redesign](../agent-continuity.md)). The cursor names the file, and a rotation that no agent has watched leaves a gap.
 
-**Rejected.** The first fix only warned, and committed the span as empty. A hole instead of the failure has no known end, since the unread rows can overlap the successor's.
-Failing at a rotated file that no run has seen stopped the agent in `AgentFaultTest`, which rotates twice in 100 ms.
+**Failed attempts.** The first fix only warned, and committed the span as empty. The second found the rotated files by their names, times and digests, and failed if one was missing. It could not order them, and missed a file that both got the path and left the directory unseen.
 
-**Costs.** A restart after a rotation reads the old file again. A file that was read to its end and then deleted or truncated needs `--resume`: it leaves the same directory as
-one that got a further row just before.
-
-**Still open, and no fix is possible.** A file that both got the path and left the directory while no agent looked leaves no trace. Nor do rows that were written between
-a copy and the truncation, or to an empty file that was then truncated. The agent sees the same files as in a run without those rows, where it must continue.
-
-**Also open, and not attempted.** `live.1.jsonl` may be the input of another stream. The order of an edited file cannot be taken from its number, since some tools count up and others down.
-
-**Tests.** `RotationTest`. Its three cases `aFileThatNoAgentHasSeen...` are expected to fail.
-
-**Narrowed** by [the redesign](../agent-continuity.md). No file is guessed. A rotation that no agent has watched leaves a gap. `RotationTest.aFileThatNoAgentHasSeenLeavesAHoleThatItCanFill`.
-
-**Narrowed again, by stopping.** A file that was written and truncated before the agent had read a record equalled one that never had those bytes. Seed 1080 of `AgentFaultTest` hit this within 7 ms.
+**Truncations.** A file that was written and truncated before the agent had read a record equalled one that never had those bytes. Seed 1080 of `AgentFaultTest` hit this within 7 ms.
 
 | While | Rule |
 |---|---|
-| No agent runs | At offset 0, the fingerprint has the first two lines, since a rewritten file may repeat its header. A shorter file is resumed only if its size and time are unchanged, or an agent has stored the fingerprint of its first record. The first version lacked that, and `SourceOutageTest` got a gap. |
-| An agent runs, or is stopped | Until it has two lines or a record, `WriteHistory` follows the file's events. A write, an open or a close, and another write between two looks is a gap. `copytruncate`, `> file` and `truncate -s 0` all open the file. |
+| No agent runs | A file in which no agent has seen a row is read from its start, after a gap, if it has been written meanwhile. |
+| An agent runs, or is stopped | Until it has a parsed row, `WriteHistory` follows the file's events. A write, an open or a close, and another write between two looks is a gap. `copytruncate`, `> file` and `truncate -s 0` all open the file. |
 
 | Option | Verdict |
 |---|---|
@@ -38,12 +23,12 @@ a copy and the truncation, or to an empty file that was then truncated. The agen
 | A gap after three writes between two looks, which a loss needs | The kernel merges the events unless the file has a watch of its own, which a new file lacks. Any block of lines would be a gap. |
 | A gap after a write that follows another open | Chosen. Two quick appends with an open each cause a gap without a loss; `--append-only` is the user's word against that. |
 
-The rule of two lines was a wrong guess, and [N1000](N1000-repeated-preamble.md) replaced it with a parsed row.
+A first rule asked for two lines instead of a row. That was a wrong guess ([N1000](N1000-repeated-preamble.md)).
 
 The directory's watch now gets every write, so a stopped agent's queue can overflow. That counts as a missed file only if the directory's time has changed.
 
-**Tests.** `RotationTest.rowsThatAreTruncatedBeforeAnyAgentHasSeenAByteLeaveAHole` and `FollowedFileTest`, whose `aSuccessorThatIsWrittenAndTruncatedUnseenIsNoDirectOne` was expected to fail.
-`AgentFaultTest` again truncates unread files. `aWriterThatTruncatesItsOwnUnreadRowsLeavesABreak` is expected to fail.
+**Tests.** `RotationTest.aFileThatNoAgentHasSeenLeavesAHoleThatItCanFill` and `.rowsThatAreTruncatedBeforeAnyAgentHasSeenAByteLeaveAHole`, `FollowedFileTest` and `AgentFaultTest`.
+`FollowedFileTest.aWriterThatTruncatesItsOwnUnreadRowsLeavesABreak` is expected to fail.
 
 ## Counterexample to what remains
 

@@ -1,6 +1,6 @@
 # U12: Lines that another program reads from an anonymous pipe leave no gap
 
-Status: open only for a program that stops just before a line feed
+Status: open only for a program that stops just before a line terminator
 
 Admitted by the journal, and listed by a review of the caveats, by a model. The test reproduces it with `read` between two agents.
 
@@ -8,13 +8,13 @@ Admitted by the journal, and listed by a review of the caveats, by a model. The 
 
 **Wrong guess.** That no fix was possible, since a pipe has no count of the bytes that have passed it. The agent can leave a byte in it.
 
-**Fix.** `AnonymousPipe` only copies the last line feed to the spool. The next `splice` overwrites that copy, so after any kill the pipe begins with a line feed if the spool ends with one.
+**Fix.** `AnonymousPipe` only copies the last line feed or carriage return to the spool. The next `splice` overwrites that copy, so after any kill the pipe begins with one if the spool ends with one. It also does if the spool ends within a line, as after a kill between the move and the copy.
 A run that does not find it, at any look, reports a loss, as a socket does: one bad row and a gap. That notices every program that reads lines, or all that the pipe has. The line after it is a bad row ([N2860](N2860-fragment-after-another-reader.md)).
 
 **Costs.** The pipe is never empty, so an idle agent polls it every 5 ms instead of blocking, which is added to the latency. A later reader of the pipe gets one empty line. A capture of an earlier release continues as before.
-A run of 64 blank lines can lose one to a kill between the two writes.
+A run of 64 blank lines can lose one to a kill between the two writes. A kill after the move of only a part of a line, which needs a line above the pipe's capacity, leaves a needless gap.
 
-**Tests.** `AgentHandoverTest.linesThatAnotherProgramTakesFromThePipeLeaveAGap`. `.aProgramThatStopsReadingJustBeforeALineFeedLeavesAGapToo` is expected to fail.
+**Tests.** In `AgentHandoverTest`, `linesThatAnotherProgramTakesFromThePipeLeaveAGap`, `takenLinesThatEndWithCarriageReturnsLeaveAGap` and `linesThatAreTakenAfterAKillBetweenTwoWritesLeaveAGap`. `.aProgramThatStopsReadingJustBeforeALineFeedLeavesAGapToo` is expected to fail.
 
 ## Counterexample to what remains
 
@@ -29,4 +29,4 @@ In both, the second agent finds the same spool, and S and `kept\n` in the same p
 So it must act alike, and a gap in history 1 is one at every restart, against the documented proof.
 
 A longer S would make history 2 rarer, but not impossible. With one line feed, a program that reads a fixed number of bytes meets it with a chance of one in the length of a line.
-S is empty, and any reader is missed, before the first line feed, if lines end with a carriage return alone, or after a kill between the two writes.
+S is empty only while the pipe has had no terminator that the agent could keep: before the first line, when the input has extended no stream and so proves nothing, and between a loss and the next line.

@@ -237,7 +237,26 @@ class AgentHandoverTest extends SingleNodeFixture {
     @Test
     @Timeout(180)
     void linesThatAnotherProgramTakesFromThePipeLeaveAGap() throws Exception {
-        assertTakenLineLeavesGap("taken", "read line; read line");
+        assertTakenLineLeavesGap("taken", "read line; read line", "\n");
+    }
+
+    @Test
+    @Timeout(180)
+    void takenLinesThatEndWithCarriageReturnsLeaveAGap() throws Exception {
+        assertTakenLineLeavesGap(
+                "taken_returns",
+                "dd bs=1 count=" + (formatTime(4) + ",1,40\r").length() + " of=/dev/null; dd bs=1 count=1 of=/dev/null",
+                "\r");
+    }
+
+    /** The truncation leaves the spool of an agent that was killed between the move of its lines and the copy of their last line feed. */
+    @Test
+    @Timeout(180)
+    void linesThatAreTakenAfterAKillBetweenTwoWritesLeaveAGap() throws Exception {
+        assertTakenLineLeavesGap(
+                "taken_between",
+                "truncate -s -1 " + directory + "/spool/taken_between.captures/*/0-0.raw; read line; read line",
+                "\n");
     }
 
     /** The other program takes the line feed and the first digit of 71. */
@@ -267,17 +286,19 @@ class AgentHandoverTest extends SingleNodeFixture {
     @Timeout(180)
     void aProgramThatStopsReadingJustBeforeALineFeedLeavesAGapToo() throws Exception {
         int byteCount = (formatTime(4) + ",1,40\n").length();
-        assertTakenLineLeavesGap("taken_exactly", "dd bs=1 count=" + byteCount + " of=/dev/null");
+        assertTakenLineLeavesGap("taken_exactly", "dd bs=1 count=" + byteCount + " of=/dev/null", "\n");
     }
 
-    /** The loss and the line after it are bad rows, each of which stops an agent. */
-    private static void assertTakenLineLeavesGap(String table, String script) throws Exception {
+    /** The second agent skips the loss and the line after it, which are bad rows. */
+    private static void assertTakenLineLeavesGap(String table, String script, String terminator) throws Exception {
         createTable(table, 1);
-        Process agents = startTwoAgentsOnOnePipe(table, script + "; \"$@\"; \"$@\"");
+        Process agents = startTwoAgentsOnOnePipe(table, script + "; set -- \"$@\" --on-error=skip");
         try (Writer producer = agents.outputWriter(StandardCharsets.UTF_8)) {
-            producer.append(formatRows("1,1,10", "2,1,x")).flush();
+            producer.append(formatRows("1,1,10", "2,1,x").replace("\n", terminator))
+                    .flush();
             agents.inputReader(StandardCharsets.UTF_8).readLine();
-            producer.append(formatTime(4) + ",1,40\n" + formatTime(8) + ",1,80\n" + formatTime(9) + ",1,90\n");
+            producer.append(String.join(
+                    terminator, formatTime(4) + ",1,40", formatTime(8) + ",1,80", formatTime(9) + ",1,90", ""));
         }
         agents.waitFor();
         assertThat(listStatuses(table).getFirst().listHoles())

@@ -179,16 +179,16 @@ final class ByteSpool implements ByteSink {
         }
     }
 
-    /** Returns whether the last file of the bytes outside connections ends with a line feed. */
-    synchronized boolean endsWithLineFeed() throws IOException {
+    /** Returns the last byte in the last file of the bytes outside connections, or 0 if there is none. */
+    synchronized byte readLastByte() throws IOException {
         Connection connection = Objects.requireNonNull(connections.get(RowChunk.NO_CONNECTION));
         if (connection.fileOffsets.isEmpty() || connection.size == connection.fileOffsets.last()) {
-            return false;
+            return 0;
         }
         long fileOffset = connection.fileOffsets.last();
         try (FileChannel channel = FileChannel.open(getPath(RowChunk.NO_CONNECTION, fileOffset))) {
             ByteBuffer lastByte = ByteBuffer.allocate(1);
-            return channel.read(lastByte, connection.size - 1 - fileOffset) == 1 && lastByte.get(0) == '\n';
+            return channel.read(lastByte, connection.size - 1 - fileOffset) == 1 ? lastByte.get(0) : 0;
         }
     }
 

@@ -199,7 +199,7 @@ public final class Ingest implements Closeable {
         Path root = options.usesSpool() ? options.spoolRoot() : Files.createTempDirectory("australis-input");
         try (Capture capture = Capture.openForWriting(root, table, description, messages)) {
             capture.startReceiving(
-                    capture.directory.hasFlag(CaptureDirectory.Flag.KEEPS_LINE_FEED)
+                    capture.directory.hasFlag(CaptureDirectory.Flag.KEEPS_LINE_FEED) && !capture.hasProducerEnded()
                             ? AnonymousPipe::receiveBytes
                             : receiver);
             ownCaptureName = capture.directory.getName();

@@ -26,8 +26,8 @@ public record Input(String name, String filename, Content content, Framing frami
     /** In SOCKET and PIPE input, it begins a line with the cause for which bytes are missing at this position. */
     public static final String LOSS_PREFIX = "\0lost: ";
 
-    /** In PIPE input, it precedes a line whose start may be missing. The NUL makes that line a bad row. */
-    public static final String FRAGMENT_PREFIX = "\0fragment:";
+    /** In PIPE input, it precedes a line whose start may be missing. A NUL makes that line a bad row. */
+    public static final String FRAGMENT_PREFIX = "\0fragment\0";
 
     /** Where the bytes of an input may end. */
     public enum Framing {

@@ -111,7 +111,7 @@ public final class LinuxPipe implements Closeable {
     }
 
     /**
-     * Like {@link #waitForLines()}, for a caller that leaves {@code keptByteCount} line feeds in the pipe. The result includes them, but they
+     * Like {@link #waitForLines()}, for a caller that leaves {@code keptByteCount} line terminators in the pipe. The result includes them, but they
      * are no new input. It is {@link #FOREIGN_READ} if they are gone. Unless many follow, blank lines wait for the next line, so that the last two bytes are not both line feeds.
      */
     public int waitForLinesAfter(int keptByteCount) throws IOException {
@@ -119,8 +119,12 @@ public final class LinuxPipe implements Closeable {
     }
 
     /** {@code index} is that of a byte which the last wait has counted. */
-    public boolean isLineFeed(int index) {
-        return peekedBytes.get(JAVA_BYTE, index) == '\n';
+    public byte getPeekedByte(int index) {
+        return peekedBytes.get(JAVA_BYTE, index);
+    }
+
+    public static boolean isTerminator(byte value) {
+        return value == '\n' || value == '\r';
     }
 
     private int waitForLines(int keptByteCount, boolean defersBlankLines) throws IOException {
@@ -151,7 +155,7 @@ public final class LinuxPipe implements Closeable {
         hasFragment = false;
         boolean isFull = (pollEvents(copyWriteDescriptor, POLLOUT, 0) & POLLOUT) == 0;
         calls.callFunction(SystemCalls.READ, copyReadDescriptor, peekedBytes, (long) byteCount);
-        if (keptByteCount > 0 && !isLineFeed(0)) {
+        if (keptByteCount > 0 && !isLineEnd(0)) {
             return FOREIGN_READ;
         }
         for (int index = 0; isLineBroken && index < byteCount; index++) {
@@ -230,8 +234,11 @@ public final class LinuxPipe implements Closeable {
     }
 
     private boolean isLineEnd(int index) {
-        byte value = peekedBytes.get(JAVA_BYTE, index);
-        return value == '\n' || value == '\r';
+        return isTerminator(getPeekedByte(index));
+    }
+
+    private boolean isLineFeed(int index) {
+        return getPeekedByte(index) == '\n';
     }
 
     /** Returns false if the kernel's limits do not permit it. */
