@@ -20,6 +20,12 @@ public final class NettyTransports {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
+    /** Like {@link #createIoHandlerFactory}, for channels with {@code ALLOW_HALF_CLOSURE}. */
+    public static IoHandlerFactory createHalfClosureIoHandlerFactory() {
+        IoHandlerFactory factory = createIoHandlerFactory();
+        return Epoll.isAvailable() ? executor -> new HalfClosureIoHandler(factory.newHandler(executor)) : factory;
+    }
+
     /** Bounds the bytes that wait in the kernel's send buffer, but not those in flight. Only epoll supports it. */
     public static void limitUnsentBytes(Channel channel, long maxBytes) {
         if (channel instanceof EpollSocketChannel socket) {

@@ -37,7 +37,7 @@ public final class HttpServer implements AutoCloseable {
     private static final int MAX_UNSENT_BYTES = 128 << 10;
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("http", true), NettyTransports.createIoHandlerFactory());
+            1, new DefaultThreadFactory("http", true), NettyTransports.createHalfClosureIoHandlerFactory());
     private final MemoryBudget bodyBudget;
     private final MemoryBudget memoryBudget;
     /** Between {@link #MAX_CONNECTION_COUNT} and this limit, a connection gets 503. */

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class HttpServerTest {
+    private static final int LARGE_RESPONSE_BYTES = 16 << 20;
     private static final String AUTHORIZATION = "Authorization: Bearer secret\r\n";
     private static final String LAST_HEADERS = AUTHORIZATION + "Connection: close\r\n\r\n";
 
@@ -125,6 +126,20 @@ class HttpServerTest {
             assertThat(readAll(socket))
                     .containsSubsequence("200 OK", "true", "200 OK")
                     .endsWith("two");
+        }
+    }
+
+    @Test
+    void halfClosedClientGetsAResponseThatExceedsTheSocketBuffers() throws Exception {
+        try (Socket socket = send("GET /large HTTP/1.1\r\n" + AUTHORIZATION + "\r\n")) {
+            socket.shutdownOutput();
+            startedRequests.acquire();
+            // The server has one thread, so it has seen the FIN when this returns.
+            exchange("GET /echo HTTP/1.1\r\n" + LAST_HEADERS);
+            release.complete(null);
+
+            assertThat(socket.getInputStream().transferTo(OutputStream.nullOutputStream()))
+                    .isGreaterThan(LARGE_RESPONSE_BYTES);
         }
     }
 
@@ -245,6 +260,10 @@ class HttpServerTest {
             case "/wait" -> {
                 release.join();
                 exchange.respondWithJson(true);
+            }
+            case "/large" -> {
+                release.join();
+                exchange.respond("text/plain", new byte[LARGE_RESPONSE_BYTES]);
             }
             default -> throw new IllegalStateException("expected by the test");
         }
