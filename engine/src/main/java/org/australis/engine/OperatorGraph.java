@@ -1,6 +1,7 @@
 package org.australis.engine;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
@@ -19,6 +20,7 @@ record OperatorGraph(
         List<Vertex> vertices,
         List<List<Edge>> consumersByPort,
         long memoryQuotaBytes,
+        BooleanSupplier isStateScarce,
         long safeStepDuration,
         StateGrowth stateGrowth,
         @Nullable List<Integer> inputColumns)

@@ -169,16 +169,21 @@ final class OperatorPipeline implements Pipeline {
     @Override
     public @Nullable Chunk runStep(List<PortBatch> input, long from, long limit, boolean allowsLargeOutput) {
         List<PortBatch> readInput = omitUnreadColumns(input);
+        boolean isCompactionDue = isCompactionDue(readInput);
         boolean canOverflow =
                 Timestamps.add(from, graph.safeStepDuration()) < limit || isLargeInput(readInput, from, limit);
         if (!allowsLargeOutput
                 && needsLargeCopies(
                         readInput,
                         canOverflow || sharesOperators(),
+                        isCompactionDue,
                         graph.stateGrowth().canEmitTable(from, limit))) {
             return null;
         }
         acquireOperators();
+        if (isCompactionDue) {
+            Stream.of(operators).forEach(Operator::freeExpiredRows);
+        }
         for (long boundary = limit; ; ) {
             boolean isSingleTimestamp = boundary <= from + 1;
             isStepRepeatable = canOverflow && !(isSingleTimestamp && allowsLargeOutput);
@@ -227,13 +232,27 @@ final class OperatorPipeline implements Pipeline {
         return result;
     }
 
-    /** Operators copy their input into their state. A fork, or the output of a whole table, copies the state. */
-    private boolean needsLargeCopies(List<PortBatch> input, boolean needsFork, boolean canEmitTable) {
+    /** Operators let expired rows double their state, since freeing them copies the rest. Near a quota, a sixteenth is the most. */
+    private boolean isCompactionDue(List<PortBatch> input) {
+        long stateBytes = estimateStateBytes();
+        return stateBytes > 0
+                && !hasAcceptedRows
+                && (stateBytes + 2 * PortBatch.estimateTotalBytes(input) > graph.memoryQuotaBytes() / 4 * 3
+                        || graph.isStateScarce().getAsBoolean())
+                && Stream.of(operators)
+                                .mapToLong(Operator::estimateExpiredBytes)
+                                .sum()
+                        > stateBytes / 16;
+    }
+
+    /** Operators copy their input into their state. A fork, a compaction, or the output of a whole table, copies the state. */
+    private boolean needsLargeCopies(
+            List<PortBatch> input, boolean needsFork, boolean needsCompaction, boolean canEmitTable) {
         long limitBytes = graph.memoryQuotaBytes() / 4;
         return PortBatch.estimateTotalBytes(input) > limitBytes
                 || (canEmitTable && estimateTemporaryBytes() > limitBytes)
                 || (estimateStateBytes() > limitBytes
-                        && (canEmitTable || (needsFork && estimateForkBytes() > limitBytes)));
+                        && (canEmitTable || needsCompaction || (needsFork && estimateForkBytes() > limitBytes)));
     }
 
     /** Returns whether the input exceeds a chunk, or could fill the quota with state that shorter steps would release in time. */

@@ -89,6 +89,7 @@ public final class PipelineCompiler {
                 vertices,
                 consumersByPort,
                 options.memoryQuotaBytes(),
+                options.isStateScarce(),
                 OutputExpansion.findSafeStepDuration(root),
                 StateGrowth.analyzePlan(root),
                 inputColumns);

@@ -105,7 +105,7 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
         int minEnd = first + 1;
         int maxEnd = rowCount;
         for (int end = maxEnd; minEnd < maxEnd; end = (minEnd + maxEnd + 1) >>> 1) {
-            if (estimatePrefixBytes(end) - estimatePrefixBytes(first) <= maxBytes) {
+            if (estimateRangeBytes(first, end) <= maxBytes) {
                 minEnd = end;
             } else {
                 maxEnd = end - 1;
@@ -117,6 +117,11 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
     /** Returns the approximate heap size of the rows. */
     public long estimateBytes() {
         return estimatePrefixBytes(rowCount);
+    }
+
+    /** Returns the part of {@link #estimateBytes} that the rows {@code [first, end)} have. */
+    public long estimateRangeBytes(int first, int end) {
+        return estimatePrefixBytes(end) - estimatePrefixBytes(first);
     }
 
     private long estimatePrefixBytes(int prefixRowCount) {

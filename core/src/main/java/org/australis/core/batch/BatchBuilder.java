@@ -62,6 +62,18 @@ public final class BatchBuilder {
         }
     }
 
+    /** Appends the {@code rows} of {@code source}, in that order. Each array grows at most once. */
+    public void appendRows(Batch source, int[] rows) {
+        for (int index = 0; index < columns.length && rows.length > 0; index++) {
+            if (source.getColumn(index) instanceof Column.Bytes bytes) {
+                columns[index].reserveData(
+                        Arrays.stream(rows).map(bytes::getLength).sum());
+            }
+            columns[index].appendRows(source.getColumn(index), rows, rows.length);
+        }
+        times.appendRows(new Column.Longs(source.times(), null), rows, rows.length);
+    }
+
     public Batch build() {
         return buildWithTimes(times);
     }

@@ -20,9 +20,10 @@ public final class OrderedOverOperator implements Operator {
     /** Null until it is needed, so that a fork only shares {@link #history}. */
     private @Nullable SortedPartitions partitions;
 
-    /** The rows from which the partitions are built while they are null. */
+    /** The rows from which the partitions are built while they are null. That omits the expired ones. */
     private Batch history = Batch.EMPTY;
 
+    private long expiredHistoryBytes;
     private long errorCount;
 
     public OrderedOverOperator(PlanNode.OrderedOver node, long queryStart) {
@@ -47,7 +48,7 @@ public final class OrderedOverOperator implements Operator {
         current.evaluateRows(batch, output);
         errorCount += current.getErrorCount();
         if (current.isMostlyExpired()) {
-            partitions = new SortedPartitions(node, current.listHistory());
+            partitions = new SortedPartitions(node, current.getRows());
         }
     }
 
@@ -55,7 +56,8 @@ public final class OrderedOverOperator implements Operator {
     public Operator fork() {
         OrderedOverOperator copy = new OrderedOverOperator(node, minTime);
         copy.pendingRows.copyFrom(pendingRows);
-        copy.history = partitions != null ? partitions.getRows() : history;
+        copy.history = getStoredRows();
+        copy.expiredHistoryBytes = estimateExpiredBytes();
         copy.errorCount = errorCount;
         return copy;
     }
@@ -64,7 +66,8 @@ public final class OrderedOverOperator implements Operator {
     public void writeState(WireWriter writer) {
         writer.writeVarLong(errorCount);
         pendingRows.writeState(writer);
-        BatchChunks.writeBatch(writer, loadPartitions().listHistory());
+        Batch rows = getStoredRows();
+        BatchChunks.writeRows(writer, rows, SortedPartitions.listHistoryRows(node, rows));
     }
 
     @Override
@@ -81,8 +84,25 @@ public final class OrderedOverOperator implements Operator {
     }
 
     @Override
+    public long estimateExpiredBytes() {
+        return partitions != null ? partitions.estimateExpiredBytes() : expiredHistoryBytes;
+    }
+
+    @Override
+    public void freeExpiredRows() {
+        if (estimateExpiredBytes() > 0) {
+            partitions = new SortedPartitions(node, getStoredRows());
+            history = Batch.EMPTY;
+        }
+    }
+
+    @Override
     public long getErrorCount() {
         return errorCount;
+    }
+
+    private Batch getStoredRows() {
+        return partitions != null ? partitions.getRows() : history;
     }
 
     private SortedPartitions loadPartitions() {

@@ -34,8 +34,7 @@ public final class OverOperator implements Operator {
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
-        SlidingFrame current = frame != null ? frame : new SlidingFrame(node, history);
-        history = Batch.EMPTY;
+        SlidingFrame current = frame != null ? frame : rebuildFrame();
         long timeLimit = Timestamps.subtract(boundary, node.time().maxOffset());
         Batch batch = pendingRows.removeBefore(timeLimit);
         if (!batch.isEmpty()) {
@@ -43,16 +42,16 @@ public final class OverOperator implements Operator {
             errorCount += current.getErrorCount();
         }
         current.expireRowsBefore(Timestamps.subtract(timeLimit, node.preceding()));
-        boolean isMostlyExpired =
-                current.getExpiredRowCount() > current.getRows().rowCount() / 2;
-        frame = isMostlyExpired ? new SlidingFrame(node, copyUnexpiredRows(current)) : current;
+        if (current.getExpiredRowCount() > current.getRows().rowCount() / 2) {
+            rebuildFrame();
+        }
     }
 
     @Override
     public Operator fork() {
         OverOperator copy = new OverOperator(node);
         copy.pendingRows.copyFrom(pendingRows);
-        copy.history = frame != null ? frame.getRows() : history;
+        copy.history = getStoredRows();
         copy.errorCount = errorCount;
         return copy;
     }
@@ -61,7 +60,7 @@ public final class OverOperator implements Operator {
     public void writeState(WireWriter writer) {
         writer.writeVarLong(errorCount);
         pendingRows.writeState(writer);
-        BatchChunks.writeBatch(writer, frame != null ? copyUnexpiredRows(frame) : history);
+        BatchChunks.writeRowsFrom(writer, getStoredRows(), getExpiredRowCount());
     }
 
     @Override
@@ -77,12 +76,36 @@ public final class OverOperator implements Operator {
     }
 
     @Override
+    public long estimateExpiredBytes() {
+        Batch rows = getStoredRows();
+        double share = (double) rows.estimateRangeBytes(0, getExpiredRowCount()) / Math.max(1, rows.estimateBytes());
+        return (long) (share * (estimateStateBytes() - pendingRows.estimateBytes()));
+    }
+
+    @Override
+    public void freeExpiredRows() {
+        if (getExpiredRowCount() > 0) {
+            rebuildFrame();
+        }
+    }
+
+    @Override
     public long getErrorCount() {
         return errorCount;
     }
 
-    private static Batch copyUnexpiredRows(SlidingFrame source) {
-        return source.getRows()
-                .copyRange(source.getExpiredRowCount(), source.getRows().rowCount());
+    private Batch getStoredRows() {
+        return frame != null ? frame.getRows() : history;
+    }
+
+    /** A fork finds its expired rows at its first advance. */
+    private int getExpiredRowCount() {
+        return frame != null ? frame.getExpiredRowCount() : 0;
+    }
+
+    private SlidingFrame rebuildFrame() {
+        frame = new SlidingFrame(node, getStoredRows(), getExpiredRowCount());
+        history = Batch.EMPTY;
+        return frame;
     }
 }

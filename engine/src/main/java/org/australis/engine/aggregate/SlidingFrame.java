@@ -26,14 +26,15 @@ final class SlidingFrame {
     private int endRow;
     private long errorCount;
 
-    /** Creates a frame that holds {@code history}, which is sorted by its times. */
-    SlidingFrame(PlanNode.Over node, Batch history) {
+    /** Creates a frame that holds the rows of {@code history}, which is sorted by its times, from {@code firstHistoryRow} on. */
+    SlidingFrame(PlanNode.Over node, Batch history, int firstHistoryRow) {
         this.node = node;
         partitions = new KeyTable(KeyTable.listTypes(node.input().schema(), node.keys()), 0);
         aggregates = node.calls().stream().map(SlidingAggregate::create).toArray(SlidingAggregate[]::new);
-        builder = new BatchBuilder(node.input().schema(), history.rowCount());
-        if (!history.isEmpty()) {
-            appendRows(history);
+        builder = new BatchBuilder(node.input().schema(), history.rowCount() - firstHistoryRow);
+        if (firstHistoryRow < history.rowCount()) {
+            storeRows(history, firstHistoryRow);
+            indexRows(rows);
             addRowsThrough(Timestamps.END);
         }
     }
@@ -56,7 +57,8 @@ final class SlidingFrame {
     void aggregateRows(Batch batch, Consumer<Batch> output) {
         errorCount = 0;
         int firstNewRow = endRow;
-        appendRows(batch);
+        storeRows(batch, 0);
+        indexRows(batch);
         BatchChunks.emitWithResults(
                 batch,
                 node.calls().stream()
@@ -95,9 +97,13 @@ final class SlidingFrame {
         return total;
     }
 
-    private void appendRows(Batch batch) {
-        builder.appendRange(batch, 0, batch.rowCount());
+    private void storeRows(Batch source, int firstSourceRow) {
+        builder.appendRange(source, firstSourceRow, source.rowCount() - firstSourceRow);
         rows = builder.buildWithTimeColumn(node.time().index());
+    }
+
+    /** {@code batch} is the end of {@link #rows}. */
+    private void indexRows(Batch batch) {
         int[] ids = partitions.assignIds(batch, node.keys());
         rowPartitions.addElements(rowPartitions.size(), ids);
         for (SlidingAggregate aggregate : aggregates) {

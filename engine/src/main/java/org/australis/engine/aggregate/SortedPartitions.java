@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.engine.plan.OrderedCall;
@@ -28,32 +29,43 @@ final class SortedPartitions {
     private final int historyLength;
     private Batch rows = Batch.EMPTY;
     private int historyRowCount;
+    private long expiredBytes;
     private long errorCount;
 
-    SortedPartitions(PlanNode.OrderedOver node, Batch history) {
+    /** Copies the history among {@code storedRows}, in which the rows of each partition are in their order. */
+    SortedPartitions(PlanNode.OrderedOver node, Batch storedRows) {
         this.node = node;
         order = new RankOrder(node.order());
-        keys = new KeyTable(KeyTable.listTypes(node.input().schema(), node.keys()), 0);
-        builder = new BatchBuilder(node.input().schema(), history.rowCount());
+        keys = createKeyTable(node);
         functions = node.calls().stream()
                 .map(call -> OrderedFunction.create(call, order))
                 .toList();
-        historyLength = node.hasTimeKey()
-                ? 0
-                : node.calls().stream()
-                        .mapToInt(SortedPartitions::countPrecedingRows)
-                        .max()
-                        .orElse(0);
-        if (!history.isEmpty()) {
-            appendRows(history, keys.assignIds(history, node.keys()));
+        historyLength = computeHistoryLength(node);
+        int[] partitions = assignPartitions(node, storedRows, keys);
+        int[] historyRows = selectLastRows(partitions, keys.size(), historyLength);
+        builder = new BatchBuilder(node.input().schema(), historyRows.length);
+        if (historyRows.length > 0) {
+            builder.appendRows(storedRows, historyRows);
+            rows = builder.buildWithTimeColumn(node.time().index());
+            indexRows(
+                    rows, IntStream.of(historyRows).map(row -> partitions[row]).toArray());
         }
+    }
+
+    /** Returns the indexes of the history among {@code storedRows}, ordered by partition. */
+    static int[] listHistoryRows(PlanNode.OrderedOver node, Batch storedRows) {
+        KeyTable keys = createKeyTable(node);
+        int[] partitions = assignPartitions(node, storedRows, keys);
+        return selectLastRows(partitions, keys.size(), computeHistoryLength(node));
     }
 
     /** Adds a non-empty batch whose times are ascending and later than all stored rows, and emits its output rows. */
     void evaluateRows(Batch input, Consumer<Batch> output) {
         Batch batch = order.sortEqualTimes(input);
         int[] partitions = keys.assignIds(batch, node.keys());
-        int[] indexes = appendRows(batch, partitions);
+        builder.appendRange(batch, 0, batch.rowCount());
+        rows = builder.buildWithTimeColumn(node.time().index());
+        int[] indexes = indexRows(batch, partitions);
         errorCount = 0;
         BatchChunks.emitWithResults(
                 batch,
@@ -93,14 +105,10 @@ final class SortedPartitions {
         return rows.rowCount() > 2L * historyRowCount;
     }
 
-    /** Returns the last {@link #historyLength} rows of each partition, in their order within it. */
-    Batch listHistory() {
-        IntArrayList history = new IntArrayList(historyRowCount);
-        for (IntArrayList partitionRows : rowsByPartition) {
-            int count = Math.min(historyLength, partitionRows.size());
-            history.addElements(history.size(), partitionRows.elements(), partitionRows.size() - count, count);
-        }
-        return rows.gather(history.elements(), history.size());
+    /** Returns about the part of {@link #estimateBytes} that is not needed for the history. The keys all remain. */
+    long estimateExpiredBytes() {
+        long rowBytes = estimateBytes() - keys.estimateBytes() - (long) PARTITION_OVERHEAD_BYTES * keys.size();
+        return (long) ((double) rowBytes * expiredBytes / Math.max(1, rows.estimateBytes()));
     }
 
     long estimateBytes() {
@@ -114,11 +122,9 @@ final class SortedPartitions {
         return total;
     }
 
-    /** Appends each row to its partition, and returns its index there. */
-    private int[] appendRows(Batch batch, int[] partitions) {
-        int firstRow = rows.rowCount();
-        builder.appendRange(batch, 0, batch.rowCount());
-        rows = builder.buildWithTimeColumn(node.time().index());
+    /** Appends each row of {@code batch}, which is the end of {@link #rows}, to its partition, and returns its index there. */
+    private int[] indexRows(Batch batch, int[] partitions) {
+        int firstRow = rows.rowCount() - batch.rowCount();
         while (rowsByPartition.size() < keys.size()) {
             rowsByPartition.add(new IntArrayList(2));
         }
@@ -127,10 +133,55 @@ final class SortedPartitions {
             IntArrayList partitionRows = rowsByPartition.get(partitions[row]);
             indexes[row] = partitionRows.size();
             partitionRows.add(firstRow + row);
-            historyRowCount += indexes[row] < historyLength ? 1 : 0;
+            if (indexes[row] < historyLength) {
+                historyRowCount++;
+            } else if (historyLength > 0) {
+                int expiredRow = partitionRows.getInt(indexes[row] - historyLength);
+                expiredBytes += rows.estimateRangeBytes(expiredRow, expiredRow + 1);
+            }
         }
         functions.forEach(function -> function.appendRows(rows, batch, partitions, keys.capacity()));
         return indexes;
+    }
+
+    private static KeyTable createKeyTable(PlanNode.OrderedOver node) {
+        return new KeyTable(KeyTable.listTypes(node.input().schema(), node.keys()), 0);
+    }
+
+    /** Assigns none if no row can be history. */
+    private static int[] assignPartitions(PlanNode.OrderedOver node, Batch storedRows, KeyTable keys) {
+        return storedRows.isEmpty() || computeHistoryLength(node) == 0
+                ? new int[0]
+                : keys.assignIds(storedRows, node.keys());
+    }
+
+    /** Returns the last {@code maxCount} rows of each partition, in their order within it. */
+    private static int[] selectLastRows(int[] partitions, int partitionCount, int maxCount) {
+        int[] remainingCounts = new int[partitionCount];
+        for (int partition : partitions) {
+            remainingCounts[partition] = Math.min(remainingCounts[partition] + 1, maxCount);
+        }
+        int[] starts = new int[partitionCount + 1];
+        for (int partition = 0; partition < partitionCount; partition++) {
+            starts[partition + 1] = starts[partition] + remainingCounts[partition];
+        }
+        int[] selectedRows = new int[starts[partitionCount]];
+        for (int row = partitions.length - 1; row >= 0; row--) {
+            int partition = partitions[row];
+            if (remainingCounts[partition] > 0) {
+                selectedRows[starts[partition] + --remainingCounts[partition]] = row;
+            }
+        }
+        return selectedRows;
+    }
+
+    private static int computeHistoryLength(PlanNode.OrderedOver node) {
+        return node.hasTimeKey()
+                ? 0
+                : node.calls().stream()
+                        .mapToInt(SortedPartitions::countPrecedingRows)
+                        .max()
+                        .orElse(0);
     }
 
     private static int countPrecedingRows(OrderedCall call) {

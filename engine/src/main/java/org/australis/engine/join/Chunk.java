@@ -202,6 +202,15 @@ final class Chunk {
                 + OBJECT_OVERHEAD_BYTES * (rows.columns().length + 3L);
     }
 
+    /** Returns about the part of {@link #estimateBytes} that the rows have which satisfy {@code predicate}. */
+    long estimateBytesOf(IntPredicate predicate) {
+        long selectedBytes = 0;
+        for (int row = 0; row < getRowCount(); row++) {
+            selectedBytes += predicate.test(row) ? rows.estimateRangeBytes(row, row + 1) : 0;
+        }
+        return (long) ((double) estimateBytes() * selectedBytes / Math.max(1, rows.estimateBytes()));
+    }
+
     private static void moveNullsToBucket(Column column, int[] buckets, int bucket) {
         boolean[] nulls = column.nulls();
         for (int row = 0; nulls != null && row < buckets.length; row++) {

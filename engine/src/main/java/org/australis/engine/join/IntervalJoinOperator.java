@@ -242,6 +242,16 @@ public final class IntervalJoinOperator implements Operator {
     }
 
     @Override
+    public long estimateExpiredBytes() {
+        return sides.stream().mapToLong(JoinSide::estimateExpiredBytes).sum();
+    }
+
+    @Override
+    public void freeExpiredRows() {
+        sides.forEach(JoinSide::freeExpiredRows);
+    }
+
+    @Override
     public long getErrorCount() {
         return errors.getCount();
     }

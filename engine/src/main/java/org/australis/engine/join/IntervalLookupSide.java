@@ -58,6 +58,16 @@ final class IntervalLookupSide implements LookupSide {
     }
 
     @Override
+    public long estimateExpiredBytes() {
+        return rows.estimateExpiredBytes();
+    }
+
+    @Override
+    public void freeExpiredRows() {
+        rows.freeExpiredRows();
+    }
+
+    @Override
     public void visitImmutableParts(ObjLongConsumer<Object> visitor) {
         rows.visitImmutableParts(visitor);
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -30,14 +31,24 @@ final class JoinSide {
     private long pendingBytes;
     private long chunkBytes;
     private long nextRunId;
+    /** Of the last {@link #compact}. */
+    private long minLiveTime = Timestamps.BEGINNING;
 
     /** Forks share an entry, so {@code removedRows} is never modified. */
     private record Entry(Chunk chunk, long runId, int level, BitSet removedRows) {
+        boolean hasExpiredRows(long minTime) {
+            return !removedRows.isEmpty() || chunk.minTime < minTime;
+        }
+
+        boolean isExpired(int row, long minTime) {
+            return chunk.times[row] < minTime || removedRows.get(row);
+        }
+
         Batch selectLiveRows(long minTime) {
-            if (removedRows.isEmpty() && minTime <= chunk.minTime) {
+            if (!hasExpiredRows(minTime)) {
                 return chunk.rows;
             }
-            int[] rows = chunk.selectRows(row -> chunk.times[row] >= minTime && !removedRows.get(row));
+            int[] rows = chunk.selectRows(row -> !isExpired(row, minTime));
             return chunk.rows.gather(rows, rows.length);
         }
     }
@@ -86,24 +97,43 @@ final class JoinSide {
      * copied only when it reaches back twice as far, so memory is at most that of two intervals.
      */
     void compact(long boundary, long retention) {
-        long minLiveTime = Timestamps.subtract(boundary, retention);
+        minLiveTime = Timestamps.subtract(boundary, retention);
         long minKeptTime = Timestamps.subtract(minLiveTime, Math.max(retention, 0));
+        if (boundary == Timestamps.END) {
+            entries = List.of();
+        }
+        dropExpiredRows(entry -> entry.chunk().minTime < minKeptTime
+                || 2 * entry.removedRows().cardinality() > entry.chunk().getRowCount());
+        for (int first = findMergeStart(); first >= 0; first = findMergeStart()) {
+            mergeChunks(first);
+        }
+    }
+
+    long estimateExpiredBytes() {
+        return entries.stream()
+                .filter(entry -> entry.hasExpiredRows(minLiveTime))
+                .mapToLong(entry -> entry.chunk().estimateBytesOf(row -> entry.isExpired(row, minLiveTime)))
+                .sum();
+    }
+
+    void freeExpiredRows() {
+        dropExpiredRows(entry -> entry.hasExpiredRows(minLiveTime));
+    }
+
+    /** Drops the chunks that have wholly expired, and copies the live rows of those that satisfy {@code needsCopy}. */
+    private void dropExpiredRows(Predicate<Entry> needsCopy) {
         List<Entry> previous = entries;
         entries = new ArrayList<>(previous.size() + 1);
         chunkBytes = 0;
         for (Entry entry : previous) {
-            Chunk chunk = entry.chunk();
-            if (chunk.maxTime < minLiveTime || boundary == Timestamps.END) {
+            if (entry.chunk().maxTime < minLiveTime) {
                 continue;
             }
-            if (chunk.minTime < minKeptTime || 2 * entry.removedRows().cardinality() > chunk.getRowCount()) {
+            if (needsCopy.test(entry)) {
                 addChunks(entry.selectLiveRows(minLiveTime), entry.runId(), entry.level());
             } else {
                 addEntry(entry);
             }
-        }
-        for (int first = findMergeStart(); first >= 0; first = findMergeStart()) {
-            mergeChunks(first);
         }
     }
 
@@ -111,6 +141,7 @@ final class JoinSide {
         entries = new ArrayList<>(other.entries);
         chunkBytes = other.chunkBytes;
         nextRunId = other.nextRunId;
+        minLiveTime = other.minLiveTime;
     }
 
     void writeState(WireWriter writer) {

@@ -112,6 +112,16 @@ public final class LookupJoinOperator implements Operator {
     }
 
     @Override
+    public long estimateExpiredBytes() {
+        return right.estimateExpiredBytes();
+    }
+
+    @Override
+    public void freeExpiredRows() {
+        right.freeExpiredRows();
+    }
+
+    @Override
     public long getErrorCount() {
         return errors.getCount();
     }

@@ -28,5 +28,9 @@ interface LookupSide {
 
     long estimateBytes();
 
+    long estimateExpiredBytes();
+
+    void freeExpiredRows();
+
     void visitImmutableParts(ObjLongConsumer<Object> visitor);
 }

@@ -70,6 +70,11 @@ record VersionRun(Chunk versions, Chunk keyIndex) {
         return versions.estimateBytes() + keyIndex.estimateBytes();
     }
 
+    long estimateEndedBytes() {
+        long[] ends = getEnds(versions);
+        return versions.estimateBytesOf(row -> ends[row] != Timestamps.END);
+    }
+
     long estimateImmutableBytes() {
         return estimateBytes() - (long) Long.BYTES * versions.getRowCount();
     }

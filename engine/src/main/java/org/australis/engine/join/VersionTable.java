@@ -184,6 +184,19 @@ final class VersionTable implements LookupSide {
     }
 
     @Override
+    public long estimateExpiredBytes() {
+        return runs.stream().mapToLong(VersionRun::estimateEndedBytes).sum();
+    }
+
+    @Override
+    public void freeExpiredRows() {
+        List<VersionRun> previousRuns = List.copyOf(runs);
+        runs.clear();
+        previousRuns.forEach(run -> addRun(run.selectCurrentVersions()));
+        updateRunBytes();
+    }
+
+    @Override
     public void visitImmutableParts(ObjLongConsumer<Object> visitor) {
         pendingRows.visitImmutableParts(visitor);
         runs.forEach(run -> visitor.accept(run.keyIndex(), run.estimateImmutableBytes()));

@@ -33,6 +33,17 @@ public interface Operator {
     /** Returns the approximate heap size of the state, in constant time. */
     long estimateStateBytes();
 
+    /**
+     * Returns about the part of {@link #estimateStateBytes} that no later row needs, and that {@link #freeExpiredRows} frees. It may pass over
+     * the state, so it is called only while memory is scarce.
+     */
+    default long estimateExpiredBytes() {
+        return 0;
+    }
+
+    /** Frees expired rows earlier than the operator would by itself. It may copy the state, and is called only at a boundary. */
+    default void freeExpiredRows() {}
+
     /** Returns about the size of what the operator builds for its next output, if that can far exceed its state. */
     default long estimateTemporaryBytes() {
         return 0;

@@ -1,8 +1,10 @@
 package org.australis.engine.state;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
@@ -35,12 +37,44 @@ public final class BatchChunks {
 
     /** Writes a list of chunks, of which only one is copied at a time. */
     public static void writeBatch(WireWriter writer, Batch batch) {
-        int chunkCount = 0;
-        for (int first = 0; first < batch.rowCount(); first = findChunkEnd(batch, first)) {
-            chunkCount++;
+        writeRowsFrom(writer, batch, 0);
+    }
+
+    /** Like {@link #writeBatch}, for the rows from {@code firstRow} on. */
+    public static void writeRowsFrom(WireWriter writer, Batch batch, int firstRow) {
+        IntArrayList bounds = IntArrayList.of(firstRow);
+        while (bounds.topInt() < batch.rowCount()) {
+            bounds.add(findChunkEnd(batch, bounds.topInt()));
         }
-        writer.writeVarLong(chunkCount);
-        emitChunks(batch, chunk -> DividedBatchCodec.writeBatch(writer, chunk));
+        writeChunks(writer, bounds, batch::copyRange);
+    }
+
+    /** Like {@link #writeBatch}, for the {@code rows} of {@code batch} in that order. */
+    public static void writeRows(WireWriter writer, Batch batch, int[] rows) {
+        IntArrayList bounds = IntArrayList.of(0);
+        long chunkBytes = 0;
+        for (int index = 0; index < rows.length; index++) {
+            long rowBytes = batch.estimateRangeBytes(rows[index], rows[index] + 1);
+            if (index > bounds.topInt()
+                    && (chunkBytes + rowBytes > DividedBatchCodec.MAX_PART_BYTES
+                            || index - bounds.topInt() == MAX_CHUNK_ROW_COUNT)) {
+                bounds.add(index);
+                chunkBytes = 0;
+            }
+            chunkBytes += rowBytes;
+        }
+        if (rows.length > 0) {
+            bounds.add(rows.length);
+        }
+        writeChunks(writer, bounds, (first, end) -> batch.gather(Arrays.copyOfRange(rows, first, end), end - first));
+    }
+
+    private static void writeChunks(
+            WireWriter writer, IntArrayList bounds, BiFunction<Integer, Integer, Batch> copier) {
+        writer.writeVarLong(bounds.size() - 1L);
+        for (int index = 1; index < bounds.size(); index++) {
+            DividedBatchCodec.writeBatch(writer, copier.apply(bounds.getInt(index - 1), bounds.getInt(index)));
+        }
     }
 
     /** Decodes the chunks twice, so that they are not all in memory beside their concatenation. */

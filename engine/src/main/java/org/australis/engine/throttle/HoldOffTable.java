@@ -58,6 +58,13 @@ final class HoldOffTable {
         return new Batch(keys.size(), endTimes.elements(), columns).gather(ids, ids.length);
     }
 
+    /** Returns about the part of {@link #estimateBytes} that the keys have whose hold-off has ended at {@code time}. */
+    long estimateExpiredBytes(long time) {
+        return estimateBytes()
+                * endTimes.longStream().filter(end -> end <= time).count()
+                / Math.max(1, keys.size());
+    }
+
     long estimateBytes() {
         return keys.estimateBytes() + (long) Long.BYTES * endTimes.size();
     }

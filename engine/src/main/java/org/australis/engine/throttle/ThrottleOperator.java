@@ -46,7 +46,7 @@ public final class ThrottleOperator implements Operator {
                     BatchChunks.extendRows(selected, List.of(), node.time().maxOffset()), output);
         }
         if (holdOffs.hasDoubledKeyCount()) {
-            holdOffs = new HoldOffTable(node, holdOffs.exportState(timeLimit));
+            freeExpiredRows();
         }
     }
 
@@ -73,5 +73,15 @@ public final class ThrottleOperator implements Operator {
     @Override
     public long estimateStateBytes() {
         return pendingRows.estimateBytes() + holdOffs.estimateBytes();
+    }
+
+    @Override
+    public long estimateExpiredBytes() {
+        return holdOffs.estimateExpiredBytes(timeLimit);
+    }
+
+    @Override
+    public void freeExpiredRows() {
+        holdOffs = new HoldOffTable(node, holdOffs.exportState(timeLimit));
     }
 }
