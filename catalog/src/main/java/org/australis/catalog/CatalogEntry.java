@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -21,6 +22,7 @@ final class CatalogEntry {
     private final long version;
     private final byte[] value;
     private @Nullable Object decodedValue;
+    private @Nullable SoftReference<Object> cachedValue;
     private int jsonBytes;
 
     CatalogEntry(String key, long version, byte[] value) {
@@ -66,16 +68,22 @@ final class CatalogEntry {
     }
 
     /** Synchronized because planning reads snapshots outside the event loop. */
-    synchronized <T> T decodeValue(Class<T> type) {
-        if (decodedValue == null) {
+    synchronized <T> T decodeValue(CatalogKind<T> kind) {
+        Object decoded = cachedValue == null ? decodedValue : cachedValue.get();
+        if (decoded == null) {
             byte[] json = inflateValue();
             jsonBytes = json.length;
-            decodedValue = Json.decode(json, type);
+            decoded = Json.decode(json, kind.type());
+            if (kind.isSoftlyCached()) {
+                cachedValue = new SoftReference<>(decoded);
+            } else {
+                decodedValue = decoded;
+            }
         }
-        return type.cast(decodedValue);
+        return kind.type().cast(decoded);
     }
 
-    /** Returns 0 until the value is decoded. */
+    /** Returns 0 unless the entry keeps a decoded value for good. */
     synchronized int getDecodedJsonBytes() {
         return decodedValue == null ? 0 : jsonBytes;
     }

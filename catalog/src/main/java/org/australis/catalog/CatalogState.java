@@ -34,14 +34,14 @@ public final class CatalogState implements CatalogSnapshot {
     @Override
     public <T> @Nullable T find(CatalogKind<T> kind, String name) {
         CatalogEntry entry = entriesByKey.get(kind.toKey(name));
-        return entry == null ? null : entry.decodeValue(kind.type());
+        return entry == null ? null : entry.decodeValue(kind);
     }
 
     @Override
     public <T> List<T> list(CatalogKind<T> kind) {
         // '0' is the character after the separator '/'.
         return entriesByKey.subMap(kind.toKey(""), kind.prefix() + "0").values().stream()
-                .map(entry -> entry.decodeValue(kind.type()))
+                .map(entry -> entry.decodeValue(kind))
                 .toList();
     }
 
@@ -126,16 +126,11 @@ public final class CatalogState implements CatalogSnapshot {
                 .sum();
     }
 
-    /** Returns the heap that the entries take now. A decoded value takes twice its JSON, unless it is the Base64 of {@code binaryKind}. */
-    public long estimateHeapBytes(CatalogKind<?> binaryKind) {
-        String binaryPrefix = binaryKind.toKey("");
-        long byteCount = 0;
-        for (CatalogEntry entry : entriesByKey.values()) {
-            long jsonBytes = entry.getDecodedJsonBytes();
-            byteCount += entry.getSizeBytes()
-                    + (entry.getKey().startsWith(binaryPrefix) ? jsonBytes * 3 / 4 : jsonBytes * 2);
-        }
-        return byteCount;
+    /** Returns the heap that the entries take now, without softly cached values. A decoded value takes twice its JSON. */
+    public long estimateHeapBytes() {
+        return entriesByKey.values().stream()
+                .mapToLong(entry -> entry.getSizeBytes() + 2L * entry.getDecodedJsonBytes())
+                .sum();
     }
 
     /** Returns the version of each key, apart from those of {@code omittedKinds}. */

@@ -40,7 +40,18 @@ record Checkpoint(long cursor, long digest, List<Long> retainedFrom, ChunkedByte
     }
 
     static Checkpoint read(WireReader reader) {
+        Checkpoint header = readHeader(reader);
+        return new Checkpoint(header.cursor, header.digest, header.retainedFrom, reader.readChunks());
+    }
+
+    /** Reads all but the state, which is empty in the result. */
+    static Checkpoint readHeader(WireReader reader) {
         return new Checkpoint(
-                reader.readLong(), reader.readLong(), reader.readList(WireReader::readLong), reader.readChunks());
+                reader.readLong(), reader.readLong(), reader.readList(WireReader::readLong), ChunkedBytes.EMPTY);
+    }
+
+    /** Returns the most that {@link #readHeader} reads: the cursor, the digest, the length of the list and its elements. */
+    static int computeMaxHeaderBytes(int outputCount) {
+        return (3 + outputCount) * Long.BYTES;
     }
 }

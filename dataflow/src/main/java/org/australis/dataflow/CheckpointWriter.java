@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.australis.core.io.Futures;
-import org.australis.core.io.HeapBudget;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.dataflow.deployment.DeployedQuery;
@@ -25,12 +25,9 @@ final class CheckpointWriter {
     static final long PERIOD_NANOS = 10 * Timestamps.SECOND;
     private static final long EXPIRY_CHECK_PERIOD_NANOS = PERIOD_NANOS / 5;
 
-    /** The fork of the state, and its encoding, which waits for the disk. */
-    private static final int COPY_COUNT = 2;
-
     private final Endpoint endpoint;
     private final WorkerSlots largeStepSlots;
-    private final HeapBudget.Account account;
+    private final StateCopyQueue.Reservation reservation;
     private final ReplicaStore store;
     private final ConsumerCheckpoints consumerCheckpoints;
     private final ReaderLeases readerLeases;
@@ -54,7 +51,7 @@ final class CheckpointWriter {
             long savedCursor) {
         endpoint = services.endpoint();
         largeStepSlots = services.largeStepSlots();
-        account = endpoint.heap().openAccount(HeapBudget.Holder.CHECKPOINTS);
+        reservation = services.stateCopies().createReservation(StateCopyQueue.Purpose.CHECKPOINT);
         this.store = store;
         consumerCheckpoints = services.consumerCheckpoints();
         readerLeases = services.readerLeases();
@@ -79,6 +76,10 @@ final class CheckpointWriter {
     @Nullable
     Checkpoint readCheckpoint() {
         return store.readCheckpoint();
+    }
+
+    long readCheckpointSize() {
+        return store.readCheckpointSize();
     }
 
     /** Keeps a peer's state that a stopped replica saves without loading it. */
@@ -107,24 +108,21 @@ final class CheckpointWriter {
         dueNanos = 0;
     }
 
-    /** Returns whether the copies of {@code stateBytes} fit beside the node's other checkpoints. One large state always does. */
-    boolean hasMemoryFor(long stateBytes) {
-        return stateBytes <= endpoint.capacities().blockBytes()
-                || account.getHolderBytes() <= endpoint.capacities().heapBytes() / 32
-                || account.getHolderBytes() + COPY_COUNT * stateBytes <= account.computeQuotaBytes(4);
-    }
-
     /**
-     * Returns whether a checkpoint is due. If so, the caller must follow with {@link #saveCheckpoint}
+     * If a checkpoint is due, runs {@code saver} once the node has the memory. That must lead to {@link #saveCheckpoint}
      * or {@link #cancelSave}.
      */
-    boolean tryBeginSave(long stableFrontier, long stateBytes) {
+    void beginSaveIfDue(long stableFrontier, LongSupplier stateSizer, Runnable saver) {
         if (isSaving || !(stableFrontier > savedCursor ? endpoint.monotonicNanos() >= dueNanos : pollExpiredOutput())) {
-            return false;
+            return;
         }
         isSaving = true;
-        account.setBytes(COPY_COUNT * stateBytes);
-        return true;
+        reservation.acquireMemory(stateSizer, saver);
+    }
+
+    /** Starts a save that waits for memory. */
+    void skipQueue() {
+        reservation.skipQueue();
     }
 
     /** Returns whether a record without new output can be trimmed, for example because its readers have advanced. */
@@ -147,7 +145,7 @@ final class CheckpointWriter {
     }
 
     void releaseMemory() {
-        account.setBytes(0);
+        reservation.releaseMemory();
     }
 
     /** Returns the time up to which the output is durable. After a stop, that can be beyond the checkpoint. */

@@ -56,6 +56,7 @@ public final class FragmentHost {
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final StepResources resources;
+    private final MemoryGuard guard;
     private final InputServer inputServer;
     private final InputService input;
     private final ReplayService replay;
@@ -87,6 +88,7 @@ public final class FragmentHost {
         frontiers = new FrontierCommitter(endpoint.environment());
         failures = new FailureRecorder(endpoint.name(), catalog);
         resources = new StepResources(endpoint.environment());
+        guard = new MemoryGuard(endpoint.environment(), replicas.values(), resources.memory());
         replicaServices = new ReplicaServices(
                 endpoint,
                 failures,
@@ -94,7 +96,8 @@ public final class FragmentHost {
                 lostRecordHandler,
                 consumerCheckpoints,
                 readerLeases,
-                resources.largeOutputSlots());
+                resources.largeOutputSlots(),
+                new StateCopyQueue(endpoint.environment()));
         inputServer = new InputServer(endpoint, partitions, this::listTableStreams, this::recordInputCheckpoint);
         input = new InputService(endpoint, catalog);
         replay = new ReplayService(endpoint, input.getCommittedInput(), resources.meter(), queries);
@@ -109,7 +112,10 @@ public final class FragmentHost {
                 .listen(
                         Service.REPLICA_RECOVERY,
                         _ -> new ReplicaUpload(
-                                this, scheduler, endpoint.capacities().blockBytes()));
+                                this,
+                                scheduler,
+                                replicaServices.stateCopies(),
+                                endpoint.capacities().blockBytes()));
         inputServer.start();
         replay.start();
         Futures.addCallbacks(
@@ -223,8 +229,8 @@ public final class FragmentHost {
         assignedFragments.clear();
         for (QueryEntry entry : snapshot.list(QueryEntry.KIND)) {
             queryIds.add(entry.id());
-            DeployedQuery query =
-                    queries.computeIfAbsent(entry.id(), _ -> new DeployedQuery(catalog, entry, endpoint.capacities()));
+            DeployedQuery query = queries.computeIfAbsent(
+                    entry.id(), _ -> new DeployedQuery(catalog, entry, endpoint.capacities(), guard::isStateScarce));
             query.update(entry);
             collectAssignments(query);
         }
@@ -322,7 +328,6 @@ public final class FragmentHost {
             isPolling = true;
             Scheduler scheduler = endpoint.scheduler();
             scheduler.scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos() / 2, this::poll);
-            MemoryGuard guard = new MemoryGuard(endpoint.environment(), replicas.values(), resources.memory());
             scheduler.scheduleRepeatedly(2 * endpoint.timeouts().heartbeatIntervalNanos(), guard::enforceQuotas);
             resources.memory().setOverflowListener(() -> scheduler.execute(guard::enforceQuotas));
         }

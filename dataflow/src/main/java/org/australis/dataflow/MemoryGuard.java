@@ -41,6 +41,7 @@ final class MemoryGuard {
 
     private final HeapBudget.Account replicaAccount;
     private final HeapBudget.Account stateAccount;
+    private volatile boolean isStateScarce;
 
     /** {@code replicas} is the host's live collection. */
     MemoryGuard(Environment environment, Collection<? extends Replica> replicas, LaneMemory lanes) {
@@ -59,10 +60,16 @@ final class MemoryGuard {
         stateAccount.setBytes(
                 replicas.stream().mapToLong(Replica::estimateStateBytes).sum());
         long quotaBytes = Math.clamp(stateAccount.computeLimitBytes() + toleranceBytes, minQuotaBytes, maxQuotaBytes);
+        isStateScarce = stateAccount.getBytes() > quotaBytes / 4 * 3;
         if (stateAccount.getBytes() > quotaBytes) {
             failLargestReplicas(quotaBytes);
         }
         lanes.enforceQuota();
+    }
+
+    /** Returns whether the stable state was near its quota at the last check. Any thread may call it. */
+    boolean isStateScarce() {
+        return isStateScarce;
     }
 
     private void failLargestReplicas(long quotaBytes) {

@@ -2,8 +2,9 @@ package org.australis.dataflow;
 
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
+import org.australis.core.io.Storage;
 import org.australis.core.wire.WireReader;
-import org.australis.core.wire.WireWriter;
 import org.australis.dataflow.exchange.TransferTimeout;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.FeedMessage;
@@ -13,12 +14,15 @@ import org.australis.transport.session.Session;
 import org.australis.transport.session.SessionHandler;
 import org.australis.transport.session.TrafficClass;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to copy a peer's state and the output that the local logs lack. Stable output is the same on every replica,
  * so it is appended as it arrives, and stays valid if the attempt fails.
  */
 final class ReplicaDownload implements SessionHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaDownload.class);
 
     /** How far the attempt has come. */
     enum State {
@@ -33,17 +37,24 @@ final class ReplicaDownload implements SessionHandler {
     private final ReplicaUpload.Request request;
     private final Session session;
     private final TransferTimeout timeout;
-    private final WireWriter checkpointBytes = WireWriter.createChunked(0);
+    private final Storage storage;
+    private final StateCopyQueue stateCopies;
     private State state = State.RUNNING;
+    private @Nullable DownloadBuffer buffer;
+    /** The peer's checkpoint without its state, once all of it has arrived. */
     private @Nullable Checkpoint checkpoint;
+
     private int outputIndex;
 
     ReplicaDownload(
             Endpoint endpoint,
+            StateCopyQueue stateCopies,
             StageReplica replica,
             String peerName,
             ReplicaUpload.Request request,
             TransferTimeout timeout) {
+        storage = endpoint.storage();
+        this.stateCopies = stateCopies;
         this.timeout = timeout;
         timeout.recordActivity();
         this.replica = replica;
@@ -53,7 +64,7 @@ final class ReplicaDownload implements SessionHandler {
     }
 
     State pollState() {
-        if (state == State.RUNNING && timeout.tryExpire(session)) {
+        if (state == State.RUNNING && outputIndex < outputs.size() && timeout.tryExpire(session)) {
             abort();
         }
         return state;
@@ -92,11 +103,16 @@ final class ReplicaDownload implements SessionHandler {
     }
 
     private void acceptCheckpointPart(int totalByteCount, byte[] part) {
-        checkpointBytes.writeRaw(part, 0, part.length);
         if (totalByteCount == 0) {
             finish(State.DONE);
-        } else if (checkpointBytes.size() >= totalByteCount) {
-            checkpoint = Checkpoint.read(new WireReader(checkpointBytes.toChunks()));
+            return;
+        }
+        if (buffer == null) {
+            buffer = new DownloadBuffer(storage, stateCopies, request.fragment(), totalByteCount, outputs.size());
+        }
+        buffer.appendPart(part);
+        if (buffer.isComplete()) {
+            checkpoint = buffer.readHeader();
             for (int index = 0; index < outputs.size(); index++) {
                 outputs.get(index).skipTo(checkpoint.retainedFrom().get(index));
             }
@@ -116,14 +132,33 @@ final class ReplicaDownload implements SessionHandler {
         } else if (outputs.get(outputIndex).getStableFrontier() < copy.cursor()) {
             abort();
         } else if (++outputIndex == outputs.size()) {
+            session.close();
+            DownloadBuffer source = Objects.requireNonNull(buffer);
+            source.awaitMemory(() -> adoptState(source));
+        }
+    }
+
+    private void adoptState(DownloadBuffer source) {
+        try {
+            Checkpoint copy = source.readCheckpoint();
             finish(State.DONE);
             replica.adoptState(copy);
+        } catch (UncheckedIOException exception) {
+            abort();
+            replica.onFailure(exception);
+        } catch (RuntimeException exception) {
+            LOG.warn("Cannot load the state of {} from {}", request.fragment(), session.getPeerName(), exception);
+            abort();
         }
     }
 
     private void finish(State finalState) {
         session.close();
         state = finalState;
+        if (buffer != null) {
+            buffer.close();
+            buffer = null;
+        }
         if (checkpoint != null && !replica.isClosed()) {
             // A stopped replica emits nothing that would announce the copied output, and may need no further attempt.
             replica.getOutput().announceLoggedOutput();

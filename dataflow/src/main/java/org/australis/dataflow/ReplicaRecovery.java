@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaRecovery {
 
     private final Endpoint endpoint;
+    private final StateCopyQueue stateCopies;
     private final DeployedQuery query;
     private final FragmentId id;
     private final TransferTimeout timeout;
@@ -31,12 +32,15 @@ final class ReplicaRecovery {
     private long nextAttemptNanos;
     private @Nullable ReplicaDownload download;
 
-    ReplicaRecovery(Endpoint endpoint, DeployedQuery query, FragmentId id, boolean hasCheckpoint) {
+    ReplicaRecovery(
+            Endpoint endpoint, StateCopyQueue stateCopies, DeployedQuery query, FragmentId id, boolean hasCheckpoint) {
         this.endpoint = endpoint;
+        this.stateCopies = stateCopies;
         this.query = query;
         this.id = id;
         timeout = new TransferTimeout(endpoint);
         remainingPeerCount = hasCheckpoint ? 0 : listPeers().size();
+        DownloadBuffer.deleteFile(endpoint.storage(), id);
     }
 
     /** Advances the recovery. {@code redoPeer} is the result of {@code StageRun.findCopySource}. */
@@ -70,6 +74,7 @@ final class ReplicaRecovery {
                 downloadPeer = peers.get(attemptCount++ % peers.size());
                 download = new ReplicaDownload(
                         endpoint,
+                        stateCopies,
                         replica,
                         downloadPeer,
                         new ReplicaUpload.Request(id, cursor, redoPeer == null, outputEnds),

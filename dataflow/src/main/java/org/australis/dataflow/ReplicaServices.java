@@ -11,4 +11,5 @@ record ReplicaServices(
         LostRecordHandler lostRecordHandler,
         ConsumerCheckpoints consumerCheckpoints,
         ReaderLeases readerLeases,
-        WorkerSlots largeStepSlots) {}
+        WorkerSlots largeStepSlots,
+        StateCopyQueue stateCopies) {}

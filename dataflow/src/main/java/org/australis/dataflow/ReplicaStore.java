@@ -40,6 +40,7 @@ final class ReplicaStore {
     private final SnapshotFile checkpointFile;
     private final SnapshotFile outputEndFile;
     private final Storage storage;
+    private final String checkpointPath;
     private final String outputEndPath;
     private long savedOutputEnd = Timestamps.BEGINNING;
     /** The start of the first output that the last call of {@link #save} has chosen. */
@@ -50,7 +51,8 @@ final class ReplicaStore {
     private ReplicaStore(Storage storage, FragmentId id) {
         this.id = id;
         this.storage = storage;
-        checkpointFile = new SnapshotFile(storage, id.toDirectory() + "/checkpoint", FORMAT);
+        checkpointPath = id.toDirectory() + "/checkpoint";
+        checkpointFile = new SnapshotFile(storage, checkpointPath, FORMAT);
         outputEndPath = id.toDirectory() + "/stopped-output";
         outputEndFile = new SnapshotFile(storage, outputEndPath, FORMAT);
     }
@@ -85,6 +87,19 @@ final class ReplicaStore {
     @Nullable
     Checkpoint readCheckpoint() {
         return readCheckpoint(checkpointFile);
+    }
+
+    /** Returns the size of the checkpoint's file, or 0 if there is none. */
+    long readCheckpointSize() {
+        if (!storage.exists(checkpointPath)) {
+            return 0;
+        }
+        Storage.File file = storage.open(checkpointPath);
+        try {
+            return file.size();
+        } finally {
+            file.close();
+        }
     }
 
     FragmentId getFragmentId() {

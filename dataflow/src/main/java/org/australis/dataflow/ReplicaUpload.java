@@ -40,9 +40,11 @@ final class ReplicaUpload implements SessionHandler {
     private final FragmentHost host;
     private final Scheduler scheduler;
     private final int partBytes;
+    private final StateCopyQueue.Reservation reservation;
     private @Nullable BacklogSender sender;
 
-    ReplicaUpload(FragmentHost host, Scheduler scheduler, int partBytes) {
+    ReplicaUpload(FragmentHost host, Scheduler scheduler, StateCopyQueue stateCopies, int partBytes) {
+        reservation = stateCopies.createReservation(StateCopyQueue.Purpose.UPLOAD);
         this.partBytes = partBytes;
         this.host = host;
         this.scheduler = scheduler;
@@ -61,8 +63,10 @@ final class ReplicaUpload implements SessionHandler {
             sendState(session, replica, request, null);
             return;
         }
-        replica.getCapturer().captureState(checkpoint -> {
-            if (checkpoint == null) {
+        // The peer abandons a request that waits for too long, and asks again with a longer timeout.
+        replica.getCapturer().captureState(reservation, checkpoint -> {
+            if (checkpoint == null || !session.isOpen()) {
+                reservation.releaseMemory();
                 session.close();
             } else {
                 sendState(session, replica, request, checkpoint);
@@ -107,6 +111,7 @@ final class ReplicaUpload implements SessionHandler {
 
     /** Each message has the checkpoint's total size and its next part. A size of 0 means that the state is not ahead. */
     private BacklogSender.Cursor openCheckpointCursor(ChunkedBytes bytes) {
+        reservation.retainBytes(bytes.getSize());
         WireReader remaining = new WireReader(bytes);
         return session -> {
             byte[] part = remaining.readRaw(Math.min(remaining.remaining(), partBytes));
@@ -114,6 +119,9 @@ final class ReplicaUpload implements SessionHandler {
                 writer.writeVarLong(bytes.getSize());
                 writer.writeBytes(part);
             });
+            if (remaining.remaining() == 0) {
+                reservation.releaseMemory();
+            }
             return remaining.remaining() > 0;
         };
     }
@@ -123,5 +131,11 @@ final class ReplicaUpload implements SessionHandler {
         if (sender != null) {
             sender.onWritable();
         }
+    }
+
+    @Override
+    public void onClose(Session session) {
+        sender = null;
+        reservation.releaseMemory();
     }
 }

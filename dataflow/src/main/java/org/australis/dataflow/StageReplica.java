@@ -77,7 +77,7 @@ final class StageReplica implements MemoryGuard.Replica {
                 checkpoints,
                 this::releaseResources);
         capturer = new StateCapturer(lifecycle, loader, output, checkpoints);
-        recovery = new ReplicaRecovery(endpoint, query, id, checkpoint != null);
+        recovery = new ReplicaRecovery(endpoint, services.stateCopies(), query, id, checkpoint != null);
         repairer = new OutputRepairer(
                 endpoint,
                 query,

@@ -23,13 +23,18 @@ final class StateCapturer {
         mayHaveStaleReport = !output.isFirstRun();
     }
 
-    /** Starts a checkpoint that is due. A stopped replica then frees its state, and makes the rest of its output durable. */
+    /** Starts a checkpoint that is due. A stopped replica then frees its state, so it takes no turn, and makes the rest of its output durable. */
     void poll() {
-        long stateBytes = lifecycle.getState().stableState().getStateBytes();
-        if ((isRunning() ? checkpoints.hasMemoryFor(stateBytes) : checkpoints.hasUnsavedCopy() || isStateUsable())
-                && checkpoints.tryBeginSave(lifecycle.getStableFrontier(), stateBytes)) {
-            runWithStableState(this::saveCheckpoint);
-        } else if (!isRunning() && !checkpoints.isSaving()) {
+        if (isRunning() || checkpoints.hasUnsavedCopy() || isStateUsable()) {
+            checkpoints.beginSaveIfDue(
+                    lifecycle.getStableFrontier(), this::getStateBytes, () -> runWithStableState(this::saveCheckpoint));
+        }
+        if (isRunning()) {
+            return;
+        }
+        if (checkpoints.isSaving()) {
+            checkpoints.skipQueue();
+        } else if (!isClosed()) {
             if (!isFinished()) {
                 lifecycle.getState().stableState().discard();
             }
@@ -68,8 +73,19 @@ final class StateCapturer {
         return isRunning() ? state.cursor() : lifecycle.getLoggedFrontier();
     }
 
-    /** Passes the latest intact state to {@code consumer}, or null if the replica restarts first. */
-    void captureState(Consumer<@Nullable Checkpoint> consumer) {
+    /** Passes the latest intact state to {@code consumer} once {@code reservation} is granted, or null if the replica restarts first. */
+    void captureState(StateCopyQueue.Reservation reservation, Consumer<@Nullable Checkpoint> consumer) {
+        lifecycle.runGuardedTask(() -> {
+            long savedBytes = isRunning() ? 0 : checkpoints.readCheckpointSize();
+            reservation.acquireMemory(() -> Math.max(savedBytes, getStateBytes()), () -> copyState(consumer));
+        });
+    }
+
+    private long getStateBytes() {
+        return lifecycle.getState().stableState().getStateBytes();
+    }
+
+    private void copyState(Consumer<@Nullable Checkpoint> consumer) {
         runWithStableState(() -> {
             if (isStateUsable()) {
                 encodeState(state -> consumer.accept(state == null ? null : retainAllOutput(state)));

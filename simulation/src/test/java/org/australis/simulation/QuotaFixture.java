@@ -16,6 +16,11 @@ final class QuotaFixture {
     final ScriptedCluster script;
 
     QuotaFixture() {
+        this("");
+    }
+
+    /** {@code tableOptions} is empty or begins with a comma. */
+    QuotaFixture(String tableOptions) {
         Capacities defaults = Capacities.DEFAULT;
         script = new ScriptedCluster(
                 1,
@@ -27,7 +32,7 @@ final class QuotaFixture {
                         8 << 10,
                         256 << 10,
                         HEAP_BYTES),
-                "");
+                tableOptions);
         for (int stream = 1; stream <= 2; stream++) {
             script.cluster.executeSql("CREATE STREAM '" + stream + "' INTO readings WITH (region = 'r1')");
             script.startSource(ScriptedCluster.READINGS, stream);

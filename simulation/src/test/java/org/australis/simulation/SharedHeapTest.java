@@ -12,6 +12,7 @@ import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.io.HeapBudget;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /** What each of many queries or tables may hold fits the heap together. */
 class SharedHeapTest {
     private static final long MAX_HELD_BYTES = QuotaFixture.HEAP_BYTES / 2;
-    private static final String LAG_OF_TEXT = "SELECT CHAR_LENGTH(LAG(LPAD(CAST(amount AS VARCHAR), 1000, 'x'))"
+    static final String LAG_OF_TEXT = "SELECT CHAR_LENGTH(LAG(LPAD(CAST(amount AS VARCHAR), 1000, 'x'))"
             + " OVER (PARTITION BY amount ORDER BY ts)) AS previous_length FROM readings";
 
     private final QuotaFixture fixture = new QuotaFixture();
@@ -143,18 +144,7 @@ class SharedHeapTest {
         createQueries(4, LAG_OF_TEXT);
         RecordReader reader = script.subscribe("q0", BEGINNING);
         fixture.sendLiveRows(0, 9, 500, false);
-        int rowCount = 400_000;
-        double[] amounts =
-                IntStream.range(0, rowCount).mapToDouble(row -> row % 7 / 3.0).toArray();
-
-        for (int index = 0; index < 6; index++) {
-            script.cluster.executeSql("CREATE REFERENCE TABLE amounts" + index + " (amount DOUBLE NOT NULL)");
-            script.cluster.await(script.cluster
-                    .getAdmin()
-                    .loadReferenceTable(
-                            "amounts" + index,
-                            new Batch(rowCount, new long[rowCount], new Column[] {new Column.Doubles(amounts, null)})));
-        }
+        loadReferenceTables(6);
         fixture.sendLiveRows(9, 11, 1, false);
 
         script.waitUntilStable(reader, 11);
@@ -164,6 +154,51 @@ class SharedHeapTest {
                 .allMatch(fragment -> fragment.failure().isEmpty()
                         && script.cluster.getEndpoint(fragment.node()).heap().getBytes(HeapBudget.Holder.CATALOG)
                                 < 1 << 20);
+    }
+
+    @Test
+    void supersededRowsOfManyQueriesFailNone() {
+        // The queries need 17 MB of the node's 25 MB, and none comes near its own quota.
+        createQueries(8, LAG_OF_TEXT.replace("BY amount", "BY MOD(CAST(amount AS INT), 2000)"));
+        List<RecordReader> readers = IntStream.range(0, 8)
+                .mapToObj(index -> script.subscribe("q" + index, BEGINNING))
+                .toList();
+
+        fixture.sendLiveRows(0, 30, 400, false);
+
+        for (RecordReader reader : readers) {
+            script.waitUntilStable(reader, 30);
+            assertThat(reader.formatStableValues()).hasSize(12_000);
+        }
+    }
+
+    @Test
+    void referenceTablesThatWereReadOnceStayDeflated() {
+        loadReferenceTables(3);
+        script.world.runFor(SECOND);
+        String node = script.listNodeNames().getFirst();
+        long initialBytes = fixture.estimateMaxHeapBytes(List.of(node));
+
+        assertThat(script.cluster.getNode(node).getCatalog().getSnapshot().list(ReferenceTableEntry.KIND))
+                .hasSize(3);
+
+        assertThat(fixture.estimateMaxHeapBytes(List.of(node)) - initialBytes).isLessThan(1 << 20);
+    }
+
+    /** Each takes 3 MB, and little in the catalog. */
+    private void loadReferenceTables(int tableCount) {
+        int rowCount = 400_000;
+        double[] amounts =
+                IntStream.range(0, rowCount).mapToDouble(row -> row % 7 / 3.0).toArray();
+
+        for (int index = 0; index < tableCount; index++) {
+            script.cluster.executeSql("CREATE REFERENCE TABLE amounts" + index + " (amount DOUBLE NOT NULL)");
+            script.cluster.await(script.cluster
+                    .getAdmin()
+                    .loadReferenceTable(
+                            "amounts" + index,
+                            new Batch(rowCount, new long[rowCount], new Column[] {new Column.Doubles(amounts, null)})));
+        }
     }
 
     private long countCheckpointBytes(String node) {

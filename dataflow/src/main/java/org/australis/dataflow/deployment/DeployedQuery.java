@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
@@ -44,11 +45,14 @@ public final class DeployedQuery {
 
     /** Keeps the values of {@link #DECODED_TABLES} that this query reads. */
     private final Map<String, Batch> referenceTables = new ConcurrentHashMap<>();
+    /** Keeps the keys of those values, which the catalog caches only softly. */
+    private final Map<String, ReferenceTableEntry> referenceEntries = new ConcurrentHashMap<>();
 
     private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECOND;
 
     private final Catalog catalog;
     private final Capacities capacities;
+    private final BooleanSupplier isStateScarce;
 
     private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
     private final Map<Integer, Selection> selections = new HashMap<>();
@@ -58,7 +62,9 @@ public final class DeployedQuery {
     private @Nullable QueryStreams streams;
     private long outputEnd = Timestamps.END;
 
-    public DeployedQuery(Catalog catalog, QueryEntry entry, Capacities capacities) {
+    /** {@code isStateScarce} is passed to the {@link PipelineOptions}. */
+    public DeployedQuery(Catalog catalog, QueryEntry entry, Capacities capacities, BooleanSupplier isStateScarce) {
+        this.isStateScarce = isStateScarce;
         this.capacities = capacities;
         this.catalog = catalog;
         this.entry = entry;
@@ -322,8 +328,8 @@ public final class DeployedQuery {
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {
         try {
-            PipelineOptions options =
-                    new PipelineOptions(entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes());
+            PipelineOptions options = new PipelineOptions(
+                    entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes(), isStateScarce);
             return step.scan()
                     ? PipelineCompiler.compileScan(entry.plan(), step.index(), options)
                     : PipelineCompiler.compile(getStep(step).root(), options);
@@ -335,9 +341,10 @@ public final class DeployedQuery {
     private Map<String, Batch> loadReferenceTables() {
 
         for (String name : entry.plan().referenceTables()) {
-            byte[] bytes = Objects.requireNonNull(catalog.getSnapshot().find(ReferenceTableEntry.KIND, name))
-                    .batch();
-            referenceTables.put(name, findOrDecodeTable(bytes));
+            ReferenceTableEntry table =
+                    Objects.requireNonNull(catalog.getSnapshot().find(ReferenceTableEntry.KIND, name));
+            referenceEntries.put(name, table);
+            referenceTables.put(name, findOrDecodeTable(table.batch()));
         }
         return Map.copyOf(referenceTables);
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
+import org.australis.core.io.HeapBudget;
 import org.australis.dataflow.input.committed.CommittedReader;
 import org.australis.engine.PortBatch;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +30,11 @@ final class JobStep {
     private final List<SharedBatch> batches;
     private final AtomicLong decodedBytes = new AtomicLong();
     private final AtomicLong freeBytes;
+    private final HeapBudget.Account account;
 
-    /** The state and the unsent output of the job's tasks may grow by {@code freeBytes} in this step. */
-    JobStep(JobInput input, CommittedReader.Step rows, long freeBytes) {
+    /** The state and the unsent output of the job's tasks may grow by {@code freeBytes} in this step, as far as the limit of {@code account} leaves that beside the other jobs. */
+    JobStep(JobInput input, CommittedReader.Step rows, long freeBytes, HeapBudget.Account account) {
+        this.account = account;
         this.input = input;
         this.rows = rows;
         this.freeBytes = new AtomicLong(freeBytes);
@@ -63,8 +66,13 @@ final class JobStep {
 
     /** Accounts for a change of a task's memory. Returns false, and changes nothing, if the job lacks {@code byteCount}. */
     boolean tryAllocateBytes(long byteCount) {
-        boolean fits = freeBytes.addAndGet(-byteCount) >= 0 || byteCount <= 0;
-        freeBytes.addAndGet(fits ? 0 : byteCount);
+        account.addBytes(byteCount);
+        boolean fits = (freeBytes.addAndGet(-byteCount) >= 0 && account.getHolderBytes() <= account.computeLimitBytes())
+                || byteCount <= 0;
+        if (!fits) {
+            freeBytes.addAndGet(byteCount);
+            account.addBytes(-byteCount);
+        }
         return fits;
     }
 }

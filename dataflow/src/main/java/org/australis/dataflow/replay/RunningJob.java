@@ -145,12 +145,7 @@ final class RunningJob {
         inputRowCount += rows.rowsBySource().stream()
                 .mapToLong(CommittedReader.SourceRows::rowCount)
                 .sum();
-        JobStep step = new JobStep(
-                input,
-                rows,
-                Math.min(
-                        getHeapBytes() * 3 / 8 - countAllocatedBytes(),
-                        account.computeLimitBytes() - account.getHolderBytes()));
+        JobStep step = new JobStep(input, rows, getHeapBytes() * 3 / 8 - countAllocatedBytes(), account);
         List<RunningTask> runningTasks = List.copyOf(tasks.values());
         List<WorkMeter.Step> work =
                 runningTasks.stream().map(task -> task.describeStep(step)).toList();
@@ -176,6 +171,8 @@ final class RunningJob {
 
     private void finishStep(JobStep step) {
         if (isClosed()) {
+            // The step may have allocated since the close.
+            account.setBytes(0);
             return;
         }
         setState(State.PAUSED);

@@ -324,6 +324,6 @@ final class HeadFixture implements StageOutput {
                 false,
                 List.of(new QueryEntry.ScanAssignment(DEADLINE_NANOS, Long.MAX_VALUE)),
                 List.of(new QueryEntry.StageAssignment(DEADLINE_NANOS, List.of(List.of("node")))));
-        return new DeployedQuery(catalog, entry, capacities);
+        return new DeployedQuery(catalog, entry, capacities, () -> false);
     }
 }

@@ -2,7 +2,6 @@ package org.australis.node.admin;
 
 import org.australis.catalog.CatalogState;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.HeapBudget;
 import org.australis.transport.Endpoint;
@@ -32,8 +31,7 @@ public final class CatalogMemory {
                         .map(QueryEntry::plan)
                         .toList(),
                 snapshot));
-        // The lookups above have decoded the entries that this node uses.
-        entryAccount.setBytes(snapshot.estimateHeapBytes(ReferenceTableEntry.KIND) + BYTES_PER_STREAM * streamCount);
+        entryAccount.setBytes(snapshot.estimateHeapBytes() + BYTES_PER_STREAM * streamCount);
     }
 
     private boolean hasLocalReplica(QueryEntry query) {

@@ -55,14 +55,20 @@ final class ReferenceMemory {
         }
     }
 
-    /** Returns the size of the reference tables and indexes that {@code plans} need together. */
+    /** Returns the size of the reference tables, their encodings and their indexes that {@code plans} need together. */
     static long estimateBytes(List<QueryPlan> plans, CatalogSnapshot snapshot) {
         Set<Index> indexes = new HashSet<>();
         plans.forEach(plan -> indexes.addAll(findIndexes(plan)));
         // A dropped query can outlast its table.
         indexes.removeIf(index -> snapshot.find(ReferenceTableEntry.KIND, index.table()) == null
                 || snapshot.find(TableEntry.KIND, index.table()) == null);
-        return estimateIndexBytes(indexes, snapshot);
+        return estimateIndexBytes(indexes, snapshot)
+                + indexes.stream()
+                        .map(Index::table)
+                        .distinct()
+                        .mapToLong(table ->
+                                snapshot.get(ReferenceTableEntry.KIND, table).batch().length)
+                        .sum();
     }
 
     private static long estimateIndexBytes(Set<Index> indexes, CatalogSnapshot snapshot) {
