@@ -37,6 +37,11 @@ import org.jspecify.annotations.Nullable;
 public final class EntryLog {
 
     private static final int MAX_CHUNK_ENTRY_COUNT = 4096;
+    private static final int MIN_CHUNK_ENTRY_COUNT = 128;
+    /** The summary of a sealed chunk, which stays in memory, takes about as much as this many entries of an index. */
+    private static final int ENTRIES_PER_SUMMARY = 4;
+
+    private static final int ACTIVE_INDEX_QUOTA_DIVISOR = 8;
 
     /** Reads the entries that a range had when the reader was created. */
     public interface RangeReader {
@@ -93,7 +98,7 @@ public final class EntryLog {
         this.storage = environment.storage();
 
         this.maxChunkBytes = maxChunkBytes;
-        loadedChunks = new LoadedChunks(environment.heap());
+        loadedChunks = new LoadedChunks(environment);
         activeIndexAccount = environment.heap().openAccount(HeapBudget.Holder.INGEST_BUFFERS);
         scheduler = environment.scheduler();
         groupSync = new GroupSync(environment.scheduler(), this::syncActiveChunk, this::raiseSyncedRange);
@@ -248,7 +253,7 @@ public final class EntryLog {
     private void prepareActiveChunk() {
         if (activeChunk.getSummary() != null
                 || isActiveChunkDamaged()
-                || activeChunk.getEntries().size() >= MAX_CHUNK_ENTRY_COUNT
+                || isActiveIndexFull()
                 || activeChunk.isFull(maxChunkBytes)) {
             sealChunk(activeChunk);
             activeChunk = createChunk(
@@ -258,6 +263,14 @@ public final class EntryLog {
         }
         activeIndexAccount.setBytes(
                 Chunk.INDEX_BYTES_PER_ENTRY * (activeChunk.getEndIndex() - activeChunk.getFirstIndex()));
+    }
+
+    /** A node with many logs seals their chunks early, unless the summaries would then take more than the index that it frees. */
+    private boolean isActiveIndexFull() {
+        int entryCount = activeChunk.getEntries().size();
+        return entryCount >= MAX_CHUNK_ENTRY_COUNT
+                || (entryCount >= Math.max(MIN_CHUNK_ENTRY_COUNT, ENTRIES_PER_SUMMARY * chunks.size())
+                        && activeIndexAccount.isHolderOverQuota(ACTIVE_INDEX_QUOTA_DIVISOR));
     }
 
     /**

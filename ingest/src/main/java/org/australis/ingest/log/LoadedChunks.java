@@ -8,7 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Environment;
 import org.australis.core.io.HeapBudget;
+import org.australis.core.io.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,19 +21,26 @@ final class LoadedChunks {
     /** An entry's stream set has a bit for each stream before its last, so an index may take up to 32 MiB. */
     private static final long MAX_STREAM_SET_BYTES = 32 << 20;
 
-    /** The loaded indexes of a node may hold this fraction of its heap. Beyond it, each log keeps only the one in use. */
+    /** The loaded indexes of a node may hold this fraction of its heap. Beyond it, each log keeps only the one in use, and none while it is idle. */
     private static final int QUOTA_DIVISOR = 8;
 
     private final LinkedHashSet<Chunk> chunks = new LinkedHashSet<>();
     private final HeapBudget.Account account;
+    private final Scheduler scheduler;
+    private final long idleTimeoutNanos;
+    private boolean isExpiryScheduled;
+    private boolean isUsedSinceCheck;
 
-    LoadedChunks(HeapBudget heap) {
-        account = heap.openAccount(HeapBudget.Holder.INGEST_INDEXES);
+    LoadedChunks(Environment environment) {
+        scheduler = environment.scheduler();
+        idleTimeoutNanos = environment.timeouts().retryIntervalNanos();
+        account = environment.heap().openAccount(HeapBudget.Holder.INGEST_INDEXES);
     }
 
     void recordUse(Chunk chunk) {
         boolean wasLoaded = chunks.contains(chunk);
         chunks.addLast(chunk);
+        isUsedSinceCheck = true;
         if (wasLoaded) {
             return;
         }
@@ -46,6 +55,23 @@ final class LoadedChunks {
             chunks.removeFirst().unload();
             updateAccount();
         }
+        scheduleExpiry();
+    }
+
+    private void scheduleExpiry() {
+        if (isExpiryScheduled || chunks.isEmpty() || !account.isHolderOverQuota(QUOTA_DIVISOR)) {
+            return;
+        }
+        isExpiryScheduled = true;
+        isUsedSinceCheck = false;
+        scheduler.schedule(idleTimeoutNanos, () -> {
+            isExpiryScheduled = false;
+            if (!isUsedSinceCheck) {
+                chunks.forEach(Chunk::unload);
+                clear();
+            }
+            scheduleExpiry();
+        });
     }
 
     void remove(Chunk chunk) {
