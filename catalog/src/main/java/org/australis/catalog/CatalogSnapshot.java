@@ -1,5 +1,6 @@
 package org.australis.catalog;
 
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,4 +25,7 @@ public interface CatalogSnapshot {
 
     /** Returns the version at which an entry last changed, or 0 if it does not exist. */
     long getEntryVersion(CatalogKind<?> kind, String name);
+
+    /** Returns a snapshot that has only the entries of {@code kind} with these {@code names}, and keeps no other of that kind in memory. */
+    CatalogSnapshot retainEntries(CatalogKind<?> kind, Collection<String> names);
 }

@@ -1,8 +1,10 @@
 package org.australis.catalog;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.australis.core.wire.WireReader;
@@ -39,8 +41,7 @@ public final class CatalogState implements CatalogSnapshot {
 
     @Override
     public <T> List<T> list(CatalogKind<T> kind) {
-        // '0' is the character after the separator '/'.
-        return entriesByKey.subMap(kind.toKey(""), kind.prefix() + "0").values().stream()
+        return selectEntries(entriesByKey, kind).values().stream()
                 .map(entry -> entry.decodeValue(kind))
                 .toList();
     }
@@ -48,6 +49,23 @@ public final class CatalogState implements CatalogSnapshot {
     @Override
     public long getEntryVersion(CatalogKind<?> kind, String name) {
         return getEntryVersion(kind.toKey(name));
+    }
+
+    @Override
+    public CatalogSnapshot retainEntries(CatalogKind<?> kind, Collection<String> names) {
+        Set<String> retainedKeys = names.stream().map(kind::toKey).collect(Collectors.toSet());
+        if (retainedKeys.containsAll(selectEntries(entriesByKey, kind).keySet())) {
+            return this;
+        }
+        NavigableMap<String, CatalogEntry> entries = new TreeMap<>(entriesByKey);
+        selectEntries(entries, kind).keySet().retainAll(retainedKeys);
+        return new CatalogState(version, lastDeleteVersion, entries, HashChain.EMPTY);
+    }
+
+    private static Map<String, CatalogEntry> selectEntries(
+            NavigableMap<String, CatalogEntry> entries, CatalogKind<?> kind) {
+        // '0' is the character after the separator '/'.
+        return entries.subMap(kind.toKey(""), kind.prefix() + "0");
     }
 
     /** Like {@link #apply}, and adds the new version to the hash chain. {@code transaction} is encoded.

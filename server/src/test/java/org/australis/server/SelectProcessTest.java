@@ -19,6 +19,7 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -231,6 +232,30 @@ class SelectProcessTest {
                 .hasMessageContaining("the reference tables of the SELECT and their indexes");
         assertThat(selectRows(formatSelect.apply(2))).containsExactly(String.valueOf(NUMBER_COUNT));
         IntStream.range(0, tableCount).forEach(index -> node.client.executeSql("DROP TABLE zeros" + index));
+    }
+
+    @Test
+    @Timeout(600)
+    void openCursorsKeepNoDroppedReferenceTable() throws SQLException {
+        int rowCount = 500_000;
+        Batch rows = new Batch(rowCount, new long[rowCount], new Column[] {
+            new Column.Doubles(new SplittableRandom(1).doubles(rowCount).toArray(), null)
+        });
+        try (Connection connection = connectJdbc()) {
+            connection.setAutoCommit(false);
+            List<ResultSet> results = new ArrayList<>();
+            for (int index = 0; index < 60; index++) {
+                node.client.executeSql("CREATE REFERENCE TABLE refreshed (x DOUBLE NOT NULL)");
+                node.client.loadReferenceTable("refreshed", rows);
+                Statement statement = connection.createStatement();
+                statement.setFetchSize(1);
+                results.add(statement.executeQuery("SELECT n FROM (VALUES (1), (2), (3)) t (n) ORDER BY n"));
+                node.client.executeSql("DROP TABLE refreshed");
+            }
+            for (ResultSet result : results) {
+                assertThat(readIds(result)).containsExactly(1, 2, 3);
+            }
+        }
     }
 
     @Test

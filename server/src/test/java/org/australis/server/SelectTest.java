@@ -83,6 +83,24 @@ class SelectTest extends SelectFixture {
     }
 
     @Test
+    void recordEndsAtAReplacedVersionIfItsDroppedSuccessorHasNoOutput() throws Exception {
+        admin.executeSql(
+                "CREATE TABLE lagging (ts TIMESTAMP(6) NOT NULL); CREATE STREAM 's' INTO lagging WITH (region = 'r01');"
+                        + "CREATE QUERY lagged WITH (start = 'earliest') AS SELECT ts FROM lagging");
+        sendRow("lagging", Timestamps.BEGINNING, 1);
+        TestCluster.waitUntil(() -> selectRows(admin, "SELECT ts FROM lagged").size() == 1);
+        admin.executeSql(
+                "CREATE OR REPLACE QUERY lagged WITH (start = '2020-01-01 00:00:40') AS SELECT ts FROM lagging WHERE ts > '2019-01-01'");
+        admin.executeSql("DROP QUERY lagged");
+
+        String body;
+        do {
+            body = postSql("SELECT ts FROM lagged").body();
+            assertThat(body).contains("1 row");
+        } while (!body.contains("the query is dropped"));
+    }
+
+    @Test
     void failsOnAHoleUntilItIsAbandoned() {
         admin.executeSql(
                 "CREATE TABLE gapped (ts TIMESTAMP(6) NOT NULL); CREATE STREAM 's' INTO gapped WITH (region = 'r01')");

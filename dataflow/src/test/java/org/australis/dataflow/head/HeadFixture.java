@@ -5,6 +5,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,11 @@ final class HeadFixture implements StageOutput {
         @Override
         public <T> List<T> list(CatalogKind<T> kind) {
             return kind.type().isInstance(table) ? List.of(kind.type().cast(table)) : List.of();
+        }
+
+        @Override
+        public CatalogSnapshot retainEntries(CatalogKind<?> kind, Collection<String> names) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

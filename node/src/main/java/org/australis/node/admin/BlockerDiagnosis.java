@@ -28,7 +28,7 @@ import org.australis.protocol.feed.MissingInput;
 final class BlockerDiagnosis {
     private final CatalogSnapshot snapshot;
     private final List<NodeStatus> nodes;
-    private final List<FragmentStatus> fragments;
+    private final Map<Long, List<FragmentStatus>> fragmentsByQuery;
     private final Set<String> reachableRegions;
     private final StreamSummary activeStreams;
     private final List<StreamStatus> restoredPausedStreams;
@@ -41,7 +41,7 @@ final class BlockerDiagnosis {
             List<FragmentStatus> fragments,
             Map<PartitionId, Set<String>> unrepairedHolders) {
         this.unrepairedHolders = unrepairedHolders;
-        this.fragments = fragments;
+        fragmentsByQuery = fragments.stream().collect(Collectors.groupingBy(FragmentStatus::queryId));
         this.snapshot = snapshot;
         this.nodes = nodes;
         reachableRegions = nodes.stream()
@@ -173,14 +173,13 @@ final class BlockerDiagnosis {
 
     /** A replica that names its own fragment as absent receives input, but withholds its output. */
     private Optional<Blocker> diagnoseSuspendedOutput(MissingInput input, QueryEntry query) {
-        return fragments.stream()
-                .filter(fragment -> fragment.queryId() == query.id()
-                        && MissingInput.ofFragment(
-                                        input.cause(), query.name(), fragment.stage(), fragment.partition(), 0)
-                                .fragment()
-                                .equals(input.fragment())
-                        && fragment.missing().stream()
-                                .anyMatch(entry -> entry.fragment().equals(input.fragment())))
+        return fragmentsByQuery.getOrDefault(query.id(), List.of()).stream()
+                .filter(fragment ->
+                        MissingInput.ofFragment(input.cause(), query.name(), fragment.stage(), fragment.partition(), 0)
+                                        .fragment()
+                                        .equals(input.fragment())
+                                && fragment.missing().stream()
+                                        .anyMatch(entry -> entry.fragment().equals(input.fragment())))
                 .filter(_ -> input.cause() == MissingInput.Cause.ABSENT)
                 .findFirst()
                 .map(_ -> new Blocker(

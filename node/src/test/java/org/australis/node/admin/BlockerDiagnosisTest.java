@@ -3,15 +3,19 @@ package org.australis.node.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.management.ManagementFactory;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Blocker;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 import org.australis.protocol.feed.MissingInput;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,5 +64,37 @@ class BlockerDiagnosisTest {
         assertThat(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos)
                 .isLessThan(5 * Timestamps.SECOND);
         assertThat(blockers).singleElement().matches(blocker -> blocker.cause() == Blocker.Cause.SOURCE_DOWN);
+    }
+
+    @Test
+    void diagnosesOfManyQueriesPassOverTheFragmentsOnce() {
+        AdminFixture cluster = new AdminFixture(1, 2);
+        cluster.executeSql(AdminFixture.CREATE_TABLE
+                + "CREATE STREAM '1' INTO events WITH (region = 'r01'); CREATE QUERY q AS SELECT * FROM events");
+        CatalogSnapshot snapshot = cluster.getNode("r01-n01").getCatalog().getSnapshot();
+        ClusterStatus status = cluster.await(cluster.client.getStatus("q"));
+        AtomicInteger readCount = new AtomicInteger();
+        List<ClusterStatus.FragmentStatus> fragments = new AbstractList<>() {
+            @Override
+            public ClusterStatus.FragmentStatus get(int index) {
+                readCount.incrementAndGet();
+                return status.queries().getFirst().fragments().getFirst();
+            }
+
+            @Override
+            public int size() {
+                return 100;
+            }
+        };
+        BlockerDiagnosis diagnosis = new BlockerDiagnosis(snapshot, status.nodes(), List.of(), fragments, Map.of());
+        MissingInput input = MissingInput.ofFragment(MissingInput.Cause.BACKLOG, "q", 0, 0, 0);
+
+        for (int index = 0; index < 10; index++) {
+            assertThat(diagnosis.listBlockers(snapshot.get(QueryEntry.KIND, "q"), List.of(input), 0))
+                    .singleElement()
+                    .matches(blocker -> blocker.cause() == Blocker.Cause.RECOVERY);
+        }
+
+        assertThat(readCount).hasValue(fragments.size());
     }
 }

@@ -411,14 +411,15 @@ final class ClusterInput implements SelectInput, AutoCloseable {
                     replicas.stream().mapToLong(FragmentStatus::stableFrontier).reduce(start, Math::max);
             if (stableEnd < version.span().to()) {
                 frontier = stableEnd;
-                boolean isLatest = index == versions.size() - 1;
+                boolean endsRecord =
+                        versions.subList(index + 1, versions.size()).stream().noneMatch(this::mayHaveOutput);
                 boolean isIncomplete = mayContinueAfterDrop(version, stableEnd);
                 boolean hasSilentReplica =
                         replicas.size() < version.listOutputNodes().size();
-                if (!isLatest && stableEnd < span.to()) {
+                if (!endsRecord && stableEnd < span.to()) {
                     requireNoGap(query, version, stableEnd, isIncomplete && hasSilentReplica);
                 }
-                cause = isLatest && version.dropped() && !isIncomplete
+                cause = endsRecord && version.dropped() && !isIncomplete
                         ? "the query is dropped"
                         : !isIncomplete && replicas.stream().allMatch(FragmentStatus::hasStopped)
                                 ? "the query has failed"
@@ -444,6 +445,18 @@ final class ClusterInput implements SelectInput, AutoCloseable {
                 process.compute(() -> storedData.createLeases(replicas)).join();
         leasesByQuery.put(query.name(), leases);
         cursor.await(process.submit(leases::renewLeases));
+    }
+
+    /** Returns false if {@code version} is dropped, and neither the catalog nor a replica that answers knows of any output. */
+    private boolean mayHaveOutput(QueryEntry version) {
+        long start = version.computeRecordStart();
+        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
+        if (!version.dropped() || (recordEnd != null && recordEnd.end() > start)) {
+            return true;
+        }
+        List<FragmentStatus> replicas = cursor.await(fetchRecordStatuses(version, versionStatuses));
+        return !version.hasEmptySpan()
+                && (replicas.isEmpty() || replicas.stream().anyMatch(replica -> replica.stableFrontier() > start));
     }
 
     /** Returns whether the catalog lets the record of a dropped {@code version} go beyond {@code stableEnd}, which the replicas that answer have. */

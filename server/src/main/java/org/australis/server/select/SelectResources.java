@@ -23,7 +23,6 @@ final class SelectResources {
     private final long quotaBytes;
     private final long constantQuotaBytes;
     private final long referenceQuotaBytes;
-    private final MemoryBudget referenceBudget;
     private final MemoryBudget budget;
     private final MemoryBudget stepBudget;
     private final MemoryBudget suspendedBudget;
@@ -36,8 +35,6 @@ final class SelectResources {
         quotaBytes = Math.min(heapBytes / 8, 1L << 30);
         constantQuotaBytes = quotaBytes / maxStatementCount;
         referenceQuotaBytes = heapBytes / 4;
-        referenceBudget = new MemoryBudget(
-                "the reference tables of the SELECTs", referenceQuotaBytes, heap, HeapBudget.Holder.SELECTS);
         budget = new MemoryBudget("the SELECTs", heapBytes / 6, heap, HeapBudget.Holder.SELECTS);
         stepBudget = new MemoryBudget("the plans and steps of the SELECTs", heapBytes, heap, HeapBudget.Holder.SELECTS);
         suspendedBudget = new MemoryBudget(
@@ -61,7 +58,7 @@ final class SelectResources {
         private final MemoryBudget.Reservation reservation = budget.reserveBytes(0);
         private final MemoryBudget.Reservation stepReservation = stepBudget.reserveBytes(0);
         private final MemoryBudget.Reservation suspendedReservation = suspendedBudget.reserveBytes(0);
-        private final MemoryBudget.Reservation referenceReservation = referenceBudget.reserveBytes(0);
+        private final MemoryBudget.Reservation referenceReservation = stepBudget.reserveBytes(0);
         private SlotQueue.@Nullable Ticket ticket;
         private boolean needsReadSlot;
         private long operatorBytes;
@@ -176,12 +173,13 @@ final class SelectResources {
 
         @Override
         public void close() {
-            releaseSlot();
             reservation.close();
             referenceReservation.close();
             statementReservation.close();
             stepReservation.close();
             suspendedReservation.close();
+            // The next statement may need that memory at once.
+            releaseSlot();
         }
 
         /** The operator that emits a row also counts it, but may finish before the client has read it. */

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
@@ -66,7 +67,8 @@ public final class SelectService implements AutoCloseable {
             throw Futures.unwrapError(exception);
         }
         endpoint.authenticator().requireValidToken(principal.tokenHash());
-        SelectCatalog catalog = new SelectCatalog(read.snapshot());
+        // A cursor or portal can outlive many loads of reference tables, so it keeps only those that it reads.
+        SelectCatalog catalog = new SelectCatalog(read.snapshot().retainEntries(ReferenceTableEntry.KIND, List.of()));
         TokenCursor tokens = new TokenCursor(text);
         boolean isDescription = tokens.acceptTokens("DESCRIBE");
         OneShotQuery query =
@@ -77,7 +79,9 @@ public final class SelectService implements AutoCloseable {
                         Permission.READ_TABLES, "reading table " + name + "; that needs the role read_tables");
             }
         }
-        return new PreparedSelect(query.getSchema(), query.estimateBytes(), () -> startQuery(query, catalog, read));
+        StoredData.CatalogRead usedRead = new StoredData.CatalogRead(
+                read.snapshot().retainEntries(ReferenceTableEntry.KIND, query.listDependencies()), read.isConfirmed());
+        return new PreparedSelect(query.getSchema(), query.estimateBytes(), () -> startQuery(query, catalog, usedRead));
     }
 
     /** Returns how many SELECTs are running or waiting for their turn. */
