@@ -26,6 +26,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [confirmation](confirmation.md) | Complete output is confirmed, not computed again |
 | [console](console.md) | The console and the cause of a wait |
 | [copies-of-large-messages](copies-of-large-messages.md) | Copies of large messages |
+| [cost-of-fixes](cost-of-fixes.md) | What the bug fixes cost a healthy cluster |
 | [damaged-blocks](damaged-blocks.md) | Repairing one block of a record |
 | [delay-budget](delay-budget.md) | The delay budget |
 | [delay-policy](delay-policy.md) | After the first timeout: process at once, or delay every bucket |
