@@ -5,7 +5,7 @@ Status: open if the coordinator no longer knows that the transaction committed
 - **Found by** a tester of the fix of [N424](N424-hanging-kafka-transaction.md), a model. One lacked its marker in the output, and the other in the shared state topic.
 - **Cause.** Each learned its outcome from a `read_committed` read, which waited behind the other's hanging transaction.
 - **Fix.** Before `initTransactions`, the coordinator still knows that the last transaction committed. If that is the hanging one, its state is copied before that call and without a read of the output, so neither a kill nor an error loses the outcome. A read of the state that stands still for 90 s is now reported, with the partition and offset.
-- **Not covered.** A transaction that aborted, or whose id a later producer has initialized, still needs the read. Two such publishers then wait, and say so, until an operator aborts one transaction. No consumer can see a marker's type beyond the last stable offset.
+- **Not covered.** A transaction that aborted, or whose id a later producer has initialized, still needs the read. Two such publishers then wait, and say so, until an operator aborts one transaction. Kafka's consumer hides a marker's type beyond the last stable offset. A fetch without that library would show it, so a fix is possible, at the price of a second client with TLS and SASL.
 - **Before Kafka 4.0,** epochs do not identify the commit. It is identified by being open before and after the coordinator reports it as complete. `PublishTimeoutTest` ran once with `transaction.version=1`, on a broker of 4.x.
 - **Rejected.** Copying the state as undecided would free the state topic. Two publishers that each hang in one output partition and need the other's would still wait.
 - **Test.** `PublishTimeoutTest.aRepairNeedsNeitherTheRunThatCommittedNorAReadableOutput`.

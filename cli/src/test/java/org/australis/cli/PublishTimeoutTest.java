@@ -54,6 +54,7 @@ class PublishTimeoutTest extends SingleNodeFixture {
     private static final AtomicReference<Callable<?>> SUSPENSION = new AtomicReference<>();
     private static final AtomicReference<Callable<?>> CONSUMER_CREATION_ACTION = new AtomicReference<>();
     private static final AtomicReference<Runnable> UNRESOLVED_BROKER_ACTION = new AtomicReference<>();
+    private static final AtomicReference<Callable<?>> COPY_SUSPENSION = new AtomicReference<>();
     private static KafkaBroker broker;
 
     /** Runs {@link #SUSPENSION} once, before the last record of a transaction. The state topic's consumer loads it too. */
@@ -82,7 +83,13 @@ class PublishTimeoutTest extends SingleNodeFixture {
         }
 
         @Override
-        public void onAcknowledgement(RecordMetadata metadata, Exception exception) {}
+        public void onAcknowledgement(RecordMetadata metadata, Exception exception) {
+            Callable<?> suspension =
+                    isRepairProducer && metadata.topic().endsWith("-state") ? COPY_SUSPENSION.getAndSet(null) : null;
+            if (suspension != null) {
+                assertThatCode(suspension::call).doesNotThrowAnyException();
+            }
+        }
 
         @Override
         public void configure(Map<String, ?> settings) {
@@ -416,6 +423,18 @@ class PublishTimeoutTest extends SingleNodeFixture {
         for (String name : names) {
             assertPublishedOnce(name);
         }
+    }
+
+    @Test
+    void anAbortedCopyWhoseMarkerIsLostDoesNotWaitForItsOriginal() throws Exception {
+        String name = "aborted_copy";
+        publishClosedTable(name);
+        truncateLogs(Map.of(name, 1));
+        COPY_SUSPENSION.set(() -> waitForAbort(name + ".repair"));
+        runCommand(createSuspendableCommand(name)).assertFailure("error: Kafka: ");
+        truncateLogs(Map.of(name + ".australis-state", ALL_BUT_LAST_BATCH));
+
+        assertPublishedOnce(name);
     }
 
     /** Kafka replaces a producer id at its last epoch, and when its transactional id expires. The cases share one restart of the broker. */

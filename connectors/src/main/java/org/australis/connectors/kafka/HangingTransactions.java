@@ -65,10 +65,10 @@ final class HangingTransactions implements AutoCloseable {
                             range.partition() == partition.partition() && range.containsOffset(getStartOffset()));
         }
 
-        /** A new producer raises the epoch and forgets the outcome. Since Kafka 4.0, a commit raises the epoch too. */
-        boolean isKnownToBeCommitted() {
+        /** A new producer raises the epoch and forgets the outcome. A timeout raises it too, and since Kafka 4.0 every end of a transaction. */
+        boolean isKnownToHaveEndedAs(TransactionState outcome) {
             return description != null
-                    && description.state() == TransactionState.COMPLETE_COMMIT
+                    && description.state() == outcome
                     && description.producerEpoch() - producer.producerEpoch() <= 1;
         }
     }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -56,7 +57,7 @@ final class TransactionRepairer {
     void repairLastCommit() throws InterruptedException {
         stateTopic.prepareTopic();
         for (OpenTransaction hanging : transactions.findTransactions(List.of(stateTopic.getPartition()))) {
-            if (hanging.isKnownToBeCommitted()) {
+            if (hanging.isKnownToHaveEndedAs(TransactionState.COMPLETE_COMMIT)) {
                 List<StateTopic.StoredState> entry = readHangingEntry(hanging);
                 if (entry.getFirst().outputRanges() != null) {
                     copyState(entry, hanging);
@@ -174,7 +175,10 @@ final class TransactionRepairer {
                         || transaction.startsIn(ranges))
                 .map(OpenTransaction::partition)
                 .collect(Collectors.toSet());
-        if (hangingState.isKnownToBeCommitted() || isCommitted(consumer, ranges, partitionsWithoutMarker)) {
+        // The output of a copy cannot be read while its original hangs, but its coordinator still has the outcome.
+        if (hangingState.isKnownToHaveEndedAs(TransactionState.COMPLETE_COMMIT)
+                || (!hangingState.isKnownToHaveEndedAs(TransactionState.COMPLETE_ABORT)
+                        && isCommitted(consumer, ranges, partitionsWithoutMarker))) {
             copyState(entry, hangingState);
         } else {
             abortTransaction(hangingState);
