@@ -137,6 +137,25 @@ class LongLookbackTest {
         assertThat(scenario.listDueRows()).isNotEmpty().allMatch(row -> row.getLong(1) >= minTotal);
     }
 
+    /** The markers are silent for 35 s, and a source of readings begins to lag meanwhile. */
+    @ParameterizedTest
+    @ValueSource(strings = {"placement = 'fused'", "placement = 'staged'", "placement = 'scattered', parallelism = 2"})
+    void freshRowsGetTheBacklogOfOneSourceWhileAnotherLags(String options) {
+        HistoryScenario scenario = new HistoryScenario(1, options, LONG_FRAME.formatted(""), 100);
+        scenario.silenceSource(MARKERS);
+        scenario.runSeconds(10);
+        scenario.setLag(SILENT_READINGS, 5);
+        scenario.runSeconds(25);
+        scenario.setLag(MARKERS, 0);
+
+        scenario.runSeconds(20);
+
+        for (int second = 0; second < 30; second++) {
+            scenario.runSeconds(1);
+            assertThat(scenario.listDueRows()).isNotEmpty().allMatch(row -> row.getLong(1) >= 100 + 100 + 70);
+        }
+    }
+
     /** Each restart comes after the previous replica has had the time to read the history again. */
     @ParameterizedTest
     @CsvSource({"true, false", "false, true", "true, true"})
@@ -230,6 +249,21 @@ class LongLookbackTest {
         scenario.setStepNanos(0);
 
         scenario.runSeconds(10);
+
+        assertFreshRows(scenario);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 600})
+    void headStartsATreeAfterASlowdownWhileASourceSendsAtHalfSpeed(int stepMillis) {
+        HistoryScenario scenario =
+                new HistoryScenario(1, ONE_CHAIN, COUNT.formatted(ScriptedCluster.READINGS, 1) + ", stream_id", 0);
+        scenario.setStepNanos(stepMillis * MILLISECOND);
+        scenario.runSeconds(10);
+        scenario.growLag(SILENT_READINGS, 8);
+        scenario.setStepNanos(0);
+
+        scenario.growLag(SILENT_READINGS, 15);
 
         assertFreshRows(scenario);
     }

@@ -48,6 +48,9 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     /** The stable lanes of the other fragments can be this far ahead, in event time, when the offer of a tree reaches them. */
     private static final long ROOT_MARGIN = LaneSet.HORIZON / 8;
 
+    /** After a wait of this many session timeouts, a source counts as lagging at any speed. */
+    private static final int SLOW_SOURCE_TIMEOUT_COUNT = 3;
+
     /** That of the producers' rows, which are stable. */
     private static final Provenance STABLE_PROVENANCE = new Provenance() {
         @Override
@@ -291,9 +294,9 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         return (lacksInput() && driver.isStableLaneBlocked()) || hasSteadyLag();
     }
 
-    /** Commits that are much slower than time show a shortage of processing time at the ingest members. */
+    /** Commits that are much slower than time can show a shortage of processing time at the ingest members, unless the wait lasts. */
     private boolean hasSteadyLag() {
-        return awaitsSource() && lag.isLagging();
+        return hasWaitedFor(lag.isLagging() ? 1 : SLOW_SOURCE_TIMEOUT_COUNT);
     }
 
     @Override
@@ -303,7 +306,11 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
 
     @Override
     public boolean awaitsSource() {
-        return waitStartNanos < getNowNanos() - context.environment().timeouts().sessionTimeoutNanos();
+        return hasWaitedFor(1);
+    }
+
+    private boolean hasWaitedFor(int sessionTimeoutCount) {
+        return waitStartNanos < getNowNanos() - sessionTimeoutCount * context.environment().timeouts().sessionTimeoutNanos();
     }
 
     private boolean lacksInput() {

@@ -43,9 +43,9 @@ final class StalenessTimer {
             return false;
         }
         nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
-        if (isStale(lanes.getLast())) {
+        if (omitsArrivedInput(lanes.getLast())) {
             long cursor = lanes.stream()
-                    .filter(lane -> !isStale(lane))
+                    .filter(lane -> !omitsArrivedInput(lane))
                     .mapToLong(Lane::getCursor)
                     .reduce(input.getStableFrontier(), Math::max);
             long distance = Timestamps.subtract(lanes.getLast().getFrontier(), cursor);
@@ -86,7 +86,20 @@ final class StalenessTimer {
         historyOmissions = mapping.apply(historyOmissions);
     }
 
+    /** Returns whether a refresh must not continue {@code lane}. */
     boolean isStale(Lane lane) {
+        return omitsArrivedInput(lane) || (input.hasFixedRoot() && lacksCommittedInput(lane));
+    }
+
+    /** The stable lane passes and discards such a lane, but a root never steps. */
+    private boolean lacksCommittedInput(Lane lane) {
+        long from = Math.max(minTime, lane.getLookbackStart());
+        return from < input.getStableFrontier()
+                && lane.getAbsences().listRuns(from, input.getStableFrontier()).stream()
+                        .anyMatch(run -> !StreamSets.isSubset(run.streams(), lane.getOmittedStreams()));
+    }
+
+    private boolean omitsArrivedInput(Lane lane) {
         for (StreamSpans.Run run :
                 lane.getAbsences().listRuns(Math.max(minTime, lane.getLookbackStart()), lane.getCursor())) {
             BitSet omitted = StreamSets.computeIntersection(run.streams(), lane.getOmittedStreams());
