@@ -99,7 +99,9 @@ final class HistoryScenario {
 
     /** Makes the lag of a source grow at half the speed of time, so that the stable lanes never stand still. */
     void growLag(int stream, int lagSeconds) {
-        for (int lagTicks = lagTicksByStream.getOrDefault(stream, 0) + 1; lagTicks <= lagSeconds * TICKS_PER_SECOND; lagTicks++) {
+        for (int lagTicks = lagTicksByStream.getOrDefault(stream, 0) + 1;
+                lagTicks <= lagSeconds * TICKS_PER_SECOND;
+                lagTicks++) {
             lagTicksByStream.put(stream, lagTicks);
             runTick();
             runTick();

@@ -202,6 +202,25 @@ class LongLookbackTest {
         assertThat(listAbsentSites(scenario)).isEmpty();
     }
 
+    /** A query omits the windows that begin before its start, so its start needs none of their input. */
+    @Test
+    void otherPartitionsGetTheOpenWindowsOfATemporalJoinWhileAFragmentIsUnreachable() {
+        HistoryScenario scenario = new HistoryScenario(1, "placement = 'scattered', parallelism = 2", """
+                WITH input AS (SELECT ts, stream_id FROM readings UNION ALL SELECT ts, stream_id FROM markers),
+                joined AS (
+                  SELECT r.ts, r.stream_id FROM input r
+                  LEFT JOIN catalogue FOR SYSTEM_TIME AS OF r.ts AS c ON c.stream_id = r.stream_id + 3 WHERE COALESCE(c.amount, 0) >= 0)
+                SELECT stream_id, COUNT(*) AS row_count FROM TABLE(HOP(TABLE joined, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '60' SECOND))
+                GROUP BY window_start, window_end, stream_id""", 100);
+        scenario.getQuery()
+                .listReplicas(0, 0)
+                .forEach(node -> scenario.script.world.getProcess(node).kill());
+
+        scenario.runSeconds(15);
+
+        assertThat(scenario.listDueRows()).isNotEmpty().allMatch(row -> row.getLong(1) == 60);
+    }
+
     /** The early readings are trimmed, and affect no row. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})

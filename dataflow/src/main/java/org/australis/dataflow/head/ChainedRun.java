@@ -310,7 +310,9 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     }
 
     private boolean hasWaitedFor(int sessionTimeoutCount) {
-        return waitStartNanos < getNowNanos() - sessionTimeoutCount * context.environment().timeouts().sessionTimeoutNanos();
+        return waitStartNanos
+                < getNowNanos()
+                        - sessionTimeoutCount * context.environment().timeouts().sessionTimeoutNanos();
     }
 
     private boolean lacksInput() {

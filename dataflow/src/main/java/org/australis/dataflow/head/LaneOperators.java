@@ -57,15 +57,13 @@ final class LaneOperators {
 
     /**
      * Returns empty operators for the result of {@link HeadProgram#omitStage} that read all input which can affect the output of {@code plan}
-     * from {@code outputFrom} on. As at the start of a query, only versions and state that depends on the start need more than a bounded lookback.
+     * from {@code outputFrom} on.
      */
     static LaneOperators createForHistory(HeadProgram program, QueryPlan plan, long outputFrom) {
         long stageStart = Timestamps.subtract(outputFrom, program.getMaxLookback());
         List<BufferedPipeline> scans = new ArrayList<>();
         for (HeadProgram.Scan scan : program.getScans()) {
-            long start = program.getMaxLookback() != Timestamps.END || plan.hasStartDependentState()
-                    ? stageStart
-                    : plan.computeInputStart(new QueryPlan.StageInput(true, scan.index()), outputFrom);
+            long start = program.getMaxLookback() == Timestamps.END ? plan.computeHistoryStart(scan.index(), outputFrom) : stageStart;
             scans.add(new BufferedPipeline(
                     scan.program(), null, Math.max(start, scan.program().start())));
         }

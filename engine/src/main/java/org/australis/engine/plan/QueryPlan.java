@@ -38,6 +38,22 @@ public record QueryPlan(
         return hasVersions ? Timestamps.BEGINNING : Timestamps.subtract(queryStart, startLookback);
     }
 
+    /** Returns a time from which the input of a scan suffices for the result of a running query from {@code outputFrom} on. */
+    public long computeHistoryStart(int scan, long outputFrom) {
+        // A start needs no input of the windows that it omits. Only startDuration covers them, which an earlier plan lacks.
+        boolean isDurationUnknown = startDuration == 0
+                && Stream.<Step>concat(scans.stream(), stages.stream()).anyMatch(step -> hasWindow(step.root()));
+        return hasStartDependentState() || isDurationUnknown
+                ? Timestamps.BEGINNING
+                : computeInputStart(new StageInput(true, scan), Timestamps.subtract(outputFrom, startDuration));
+    }
+
+    private static boolean hasWindow(PlanNode node) {
+        return node instanceof PlanNode.WindowAssign
+                || node instanceof PlanNode.WindowAggregate
+                || node.inputs().stream().anyMatch(QueryPlan::hasWindow);
+    }
+
     /** Returns a time after every result of the input rows before {@code rowsEnd}. */
     public long computeResultEnd(long rowsEnd) {
         return Timestamps.add(rowsEnd, startDuration);
