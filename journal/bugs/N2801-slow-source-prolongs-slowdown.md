@@ -5,6 +5,7 @@ Status: fixed
 - **Found by** the history tester, a model. It is a regression since 322e186d that the fix of N2562 did not cover.
 - **Symptom.** After a burst, one site's boundary advances at 0.55 of real time. The other site's rows were up to 70 s late, with spare CPU.
 - **Cause.** A slowdown ended for a lagging source only if the commits advanced at 2/3 to 1.5 of real time. That condition keeps ingest members that are short of CPU from counting as such a source.
-- **Fix.** Once the stable lane has kept up with the commits for 9 s while some stream lacked the overdue input, the speed does not matter.
-- **Limit.** Rows are late for those 9 s after the query has caught up, against 6 s at a steady lag.
+- **Fix.** Once the stable lane has kept up with the commits for 9 s while one stream lacked the overdue input and another had it committed, the speed does not matter.
+- **Failed attempt.** Without that other stream, overload seed 115 started trees in its cold start, and sent 1.31 times its healthy WAN bytes, against a budget of 1.3. With it, that seed's trace is unchanged.
+- **Limit.** Rows are late for those 9 s after the query has caught up, against 6 s at a steady lag. If no stream commits in time, the speed still decides.
 - **Test.** `LongLookbackTest.headStartsATreeAfterASlowdownWhileASourceSendsAtHalfSpeed`.

@@ -48,7 +48,7 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     /** The stable lanes of the other fragments can be this far ahead, in event time, when the offer of a tree reaches them. */
     private static final long ROOT_MARGIN = LaneSet.HORIZON / 8;
 
-    /** After a wait of this many session timeouts, a source counts as lagging at any speed. */
+    /** After a wait of this many session timeouts beside a timely stream, a source counts as lagging at any speed. */
     private static final int SLOW_SOURCE_TIMEOUT_COUNT = 3;
 
     /** That of the producers' rows, which are stable. */
@@ -78,6 +78,9 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
 
     /** Since when, at each poll, the stable lane has kept up with the commits and some stream has lacked the overdue input. */
     private long waitStartNanos = Long.MAX_VALUE;
+
+    /** Like {@link #waitStartNanos}, if another stream has also been committed in time. */
+    private long partialWaitStartNanos = Long.MAX_VALUE;
 
     /** Whether the stable lane must pause between two steps, so that a tree can fork its scans. */
     private boolean isRootAwaited;
@@ -120,6 +123,8 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
                     && !findUnavailableStreams(union.getTimeline().getOverdueFrontier())
                             .isEmpty();
             waitStartNanos = isWaiting ? Math.min(waitStartNanos, getNowNanos()) : Long.MAX_VALUE;
+            partialWaitStartNanos =
+                    isWaiting && hasTimelyStream() ? Math.min(partialWaitStartNanos, getNowNanos()) : Long.MAX_VALUE;
             lag.recordFrontier(union.getStableFrontier(), getNowNanos());
             member.poll();
             output.setProducerFailure(producers.findFailure(getStableState().getOutputFrontier()));
@@ -294,9 +299,11 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
         return (lacksInput() && driver.isStableLaneBlocked()) || hasSteadyLag();
     }
 
-    /** Commits that are much slower than time can show a shortage of processing time at the ingest members, unless the wait lasts. */
+    /** Commits that are much slower than time can show a shortage of processing time at the ingest members, unless other streams commit in time. */
     private boolean hasSteadyLag() {
-        return hasWaitedFor(lag.isLagging() ? 1 : SLOW_SOURCE_TIMEOUT_COUNT);
+        long timeoutNanos =
+                SLOW_SOURCE_TIMEOUT_COUNT * context.environment().timeouts().sessionTimeoutNanos();
+        return awaitsSource() && (lag.isLagging() || partialWaitStartNanos < getNowNanos() - timeoutNanos);
     }
 
     @Override
@@ -306,13 +313,14 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
 
     @Override
     public boolean awaitsSource() {
-        return hasWaitedFor(1);
+        return waitStartNanos < getNowNanos() - context.environment().timeouts().sessionTimeoutNanos();
     }
 
-    private boolean hasWaitedFor(int sessionTimeoutCount) {
-        return waitStartNanos
-                < getNowNanos()
-                        - sessionTimeoutCount * context.environment().timeouts().sessionTimeoutNanos();
+    private boolean hasTimelyStream() {
+        long dueFrontier = union.getTimeline().getOverdueFrontier();
+        return union.getInputs().getReaders().stream()
+                .anyMatch(reader ->
+                        !StreamSets.isSubset(reader.getStreams(), reader.findUncommittedStreams(dueFrontier)));
     }
 
     private boolean lacksInput() {

@@ -63,7 +63,9 @@ final class LaneOperators {
         long stageStart = Timestamps.subtract(outputFrom, program.getMaxLookback());
         List<BufferedPipeline> scans = new ArrayList<>();
         for (HeadProgram.Scan scan : program.getScans()) {
-            long start = program.getMaxLookback() == Timestamps.END ? plan.computeHistoryStart(scan.index(), outputFrom) : stageStart;
+            long start = program.getMaxLookback() == Timestamps.END
+                    ? plan.computeHistoryStart(scan.index(), outputFrom)
+                    : stageStart;
             scans.add(new BufferedPipeline(
                     scan.program(), null, Math.max(start, scan.program().start())));
         }

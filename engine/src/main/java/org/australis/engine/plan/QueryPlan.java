@@ -40,7 +40,8 @@ public record QueryPlan(
 
     /** Returns a time from which the input of a scan suffices for the result of a running query from {@code outputFrom} on. */
     public long computeHistoryStart(int scan, long outputFrom) {
-        // A start needs no input of the windows that it omits. Only startDuration covers them, which an earlier plan lacks.
+        // A start needs no input of the windows that it omits. Only startDuration covers them, which an earlier plan
+        // lacks.
         boolean isDurationUnknown = startDuration == 0
                 && Stream.<Step>concat(scans.stream(), stages.stream()).anyMatch(step -> hasWindow(step.root()));
         return hasStartDependentState() || isDurationUnknown
