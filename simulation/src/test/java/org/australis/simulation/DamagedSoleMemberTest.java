@@ -23,10 +23,7 @@ class DamagedSoleMemberTest {
         SimulatedDisk disk =
                 script.world.getProcess(script.listNodeNames().getFirst()).getDisk();
         commitSeconds(0, 5);
-        String path = disk.listFiles().stream()
-                .filter(name -> name.startsWith("ingest/") && name.contains("/log/"))
-                .toList()
-                .getLast();
+        String path = findNewestChunk(disk);
         long position = disk.getFileSize(path) - 1;
         commitSeconds(5, 10);
         script.world.runFor(10 * SECOND);
@@ -102,6 +99,24 @@ class DamagedSoleMemberTest {
     }
 
     @Test
+    void resendThatRepairsTheFirstOfTwoGapsIsAcknowledged() {
+        commitSeconds(10, 11);
+        SimulatedDisk disk =
+                script.world.getProcess(script.listNodeNames().getFirst()).getDisk();
+        String path = findNewestChunk(disk);
+        long position = disk.getFileSize(path) - 1;
+        commitSeconds(11, 15);
+        script.world.runFor(10 * SECOND);
+        disk.corruptFile(path, position);
+        createQuery();
+        script.world.runFor(60 * SECOND);
+
+        commitSeconds(4, 5);
+
+        assertThatThrownBy(() -> script.commitSegment(1, 10, 11)).hasMessageContaining("trimmed or damaged");
+    }
+
+    @Test
     void resendWithOtherRowsRepairsNothing() {
         createQuery();
         script.world.runFor(60 * SECOND);
@@ -113,6 +128,13 @@ class DamagedSoleMemberTest {
         RecordReader reader = script.subscribe("amounts", 0);
         script.world.runFor(60 * SECOND);
         assertThat(reader.getFailure()).contains("gap");
+    }
+
+    private static String findNewestChunk(SimulatedDisk disk) {
+        return disk.listFiles().stream()
+                .filter(name -> name.startsWith("ingest/") && name.contains("/log/"))
+                .toList()
+                .getLast();
     }
 
     private RecordReader createQuery() {

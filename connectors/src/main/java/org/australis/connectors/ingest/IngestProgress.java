@@ -223,7 +223,7 @@ final class IngestProgress implements AutoCloseable {
             throw new AustralisException(
                     Code.TRIMMED,
                     "all input is sent, but " + uncomparedRowCount
-                            + " rows are not acknowledged: their segments overlap committed rows that the retention has removed, so they could not be compared. Skip committed spans with --resume");
+                            + " rows are not acknowledged: their segments overlap committed rows that are trimmed or damaged, so they could not be compared. Skip committed spans with --resume");
         }
     }
 

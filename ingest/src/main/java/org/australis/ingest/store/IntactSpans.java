@@ -35,9 +35,14 @@ final class IntactSpans {
         log = store.getLog();
     }
 
-    /** Returns whether every gap that follows a chunk has been analyzed. */
+    /** Returns whether the gaps that follow a chunk are those that have been analyzed, if there are any. A filled one makes more rows intact. */
     boolean isCurrent() {
-        return log.getGaps().stream().allMatch(gap -> gap.firstIndex() == 1 || analyzedGaps.contains(gap));
+        List<LogGap> gaps = selectInnerGaps(log.getGaps());
+        return gaps.isEmpty() || gaps.equals(selectInnerGaps(analyzedGaps));
+    }
+
+    private static List<LogGap> selectInnerGaps(List<LogGap> gaps) {
+        return gaps.stream().filter(gap -> gap.firstIndex() > 1).toList();
     }
 
     /** Starts to read the indexes of all chunks, unless the result is current. */
