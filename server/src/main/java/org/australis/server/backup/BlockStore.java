@@ -16,6 +16,7 @@ import org.australis.catalog.CatalogImage;
 import org.australis.core.AustralisException;
 import org.australis.runtime.Directories;
 import org.australis.server.backup.Manifest.StoredFile;
+import org.jspecify.annotations.Nullable;
 
 /** The blocks of a backup, each in a file that its SHA-256 names. A file never changes, so copies of a backup may share it. Thread-safe. */
 final class BlockStore {
@@ -36,10 +37,16 @@ final class BlockStore {
     }
 
     boolean hasIntactBlock(String hash) {
+        return tryReadBlock(hash) != null;
+    }
+
+    /** Returns null unless the block is intact. */
+    byte @Nullable [] tryReadBlock(String hash) {
         try {
-            return readBlock(hash).length > 0;
+            byte[] bytes = readBlock(hash);
+            return bytes.length > 0 ? bytes : null;
         } catch (AustralisException _) {
-            return false;
+            return null;
         }
     }
 

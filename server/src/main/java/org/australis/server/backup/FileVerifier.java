@@ -71,7 +71,7 @@ final class FileVerifier {
     /** Throws UNAVAILABLE if the previous backup has an entry of {@code lost}, which has not expired. */
     void verifyGap(String node, PartitionGap lost) {
         String directory = RetainedCopy.formatRestoredDirectory(lost.partition());
-        if (selectPreviousFiles(directory + "/log").stream()
+        if (selectFiles(previousFiles, directory + "/log").stream()
                 .anyMatch(file -> ChunkFiles.hasEntryOf(new StoredFileReader(blocks, file), file.path(), lost.gap()))) {
             faults.recordDamage(node, directory + "/");
             throw BackupMethods.createRetryError(node + " has lost entries of ingest partition " + lost.partition()
@@ -87,17 +87,11 @@ final class FileVerifier {
     }
 
     private boolean isInPreviousBackup(String directory, List<Span> spans) {
-        List<StoredFile> files = selectPreviousFiles(directory);
+        List<StoredFile> files = selectFiles(previousFiles, directory);
         SpanSet previousSpans = findIntactSpans(files, Set.copyOf(files));
         return spans.stream()
                 .anyMatch(
                         span -> !previousSpans.intersect(span.from(), span.to()).isEmpty());
-    }
-
-    private List<StoredFile> selectPreviousFiles(String directory) {
-        return selectFiles(previousFiles, directory).stream()
-                .filter(file -> file.blockHashes().stream().allMatch(blocks::hasIntactBlock))
-                .toList();
     }
 
     /** Only the files that are not in {@code suspectFiles} are known to be intact. */

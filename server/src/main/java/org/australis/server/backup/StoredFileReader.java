@@ -1,9 +1,10 @@
 package org.australis.server.backup;
 
+import java.util.Objects;
 import org.australis.core.io.Storage;
 import org.australis.server.backup.Manifest.StoredFile;
 
-/** Reads a file of a backup from its blocks, and keeps the last block. */
+/** Reads a file of a backup from its blocks, and keeps the last block. A damaged block is read as zeros, so the rest of the file still counts. */
 final class StoredFileReader implements Storage.File {
     private final BlockStore blocks;
     private final StoredFile file;
@@ -25,7 +26,9 @@ final class StoredFileReader implements Storage.File {
         for (int copiedBytes = 0; copiedBytes < length; ) {
             int index = Math.toIntExact((position + copiedBytes) / BackupMethods.BLOCK_BYTES);
             if (index != blockIndex) {
-                block = blocks.readBlock(file.blockHashes().get(index));
+                String hash = file.blockHashes().get(index);
+                block = Objects.requireNonNullElseGet(
+                        blocks.tryReadBlock(hash), () -> new byte[BackupMethods.BLOCK_BYTES]);
                 blockIndex = index;
             }
             int blockOffset = (int) ((position + copiedBytes) % BackupMethods.BLOCK_BYTES);

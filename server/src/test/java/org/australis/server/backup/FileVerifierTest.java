@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.batch.Batch;
@@ -84,6 +85,21 @@ class FileVerifierTest {
             assertThatThrownBy(() -> verifyFiles(previous, files))
                     .hasMessageContainingAll(DIRECTORY, "use another directory");
         }
+    }
+
+    @Test
+    void previousFileWithADamagedBlockStillProtectsItsOtherRows() {
+        byte[] bytes = new BlockStore(backupDirectory)
+                .readBlock(storeFile(OPEN_NAME, 0, 3, NO_DAMAGE).blockHashes().getFirst());
+        StoredFile firstBlock = storeBytes(DIRECTORY + OPEN_NAME, Arrays.copyOf(bytes, BackupMethods.BLOCK_BYTES));
+        StoredFile previous = new StoredFile(
+                firstBlock.path(),
+                firstBlock.size() + 1,
+                "",
+                List.of(firstBlock.version(), BlockStore.computeHash(new byte[1])));
+
+        assertThatThrownBy(() -> verifyFiles(List.of(previous), List.of()))
+                .hasMessageContaining("use another directory");
     }
 
     @Test
