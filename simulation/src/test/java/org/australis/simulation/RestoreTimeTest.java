@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.metadata.RestoreEntry;
 import org.australis.core.storage.RestoreMarkers;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus;
@@ -130,6 +132,34 @@ class RestoreTimeTest {
 
     @Test
     void pauseThatPrecedesTheFirstLeaderOfARestoredClusterIsRefused() {
+        assertRefusedBeforeTheFirstLeader("ALTER STREAM '1' INTO readings PAUSE", 5 * SECOND, "send those rows again");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5000})
+    void dropThatPrecedesTheFirstLeaderOfARestoredClusterIsRefused(int delayMillis) {
+        script.cluster.executeSql("CREATE QUERY q AS SELECT amount FROM readings");
+        assertRefusedBeforeTheFirstLeader("DROP QUERY q", delayMillis * SECOND / 1000, "send the lost input");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5000})
+    void tableThatPrecedesTheFirstLeaderOfARestoredClusterGetsTheRestoreTime(int delayMillis) {
+        script.cluster.await(
+                sendBeforeTheFirstLeader("CREATE TABLE lost (ts TIMESTAMP(6))", delayMillis * SECOND / 1000));
+        script.world.runFor(2 * SECOND);
+
+        assertThat(RestoreEntry.findAfterCreation(script.cluster.getCatalog(), "lost"))
+                .isNotNull();
+    }
+
+    private void assertRefusedBeforeTheFirstLeader(String statement, long delayNanos, String expectedMessage) {
+        CompletableFuture<?> result = sendBeforeTheFirstLeader(statement, delayNanos);
+
+        assertThatThrownBy(() -> script.cluster.await(result)).hasMessageContaining(expectedMessage);
+    }
+
+    private CompletableFuture<?> sendBeforeTheFirstLeader(String statement, long delayNanos) {
         List<SimulatedProcess> lateVoters = script.cluster.getConfig().catalogVoters().stream()
                 .skip(1)
                 .map(script.world::getProcess)
@@ -146,11 +176,10 @@ class RestoreTimeTest {
         nodes.stream().filter(node -> !lateVoters.contains(node)).forEach(SimulatedProcess::restart);
         script.world.runFor(5 * SECOND);
 
-        var pause = script.cluster.getAdmin().executeSql("ALTER STREAM '1' INTO readings PAUSE");
-        script.world.runFor(5 * SECOND);
+        var result = script.cluster.getAdmin().executeSql(statement);
+        script.world.runFor(delayNanos);
         lateVoters.forEach(SimulatedProcess::restart);
-
-        assertThatThrownBy(() -> script.cluster.await(pause)).hasMessageContaining("send those rows again");
+        return result;
     }
 
     @Test

@@ -40,6 +40,10 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
         for (QueryEntry version : versions) {
             // A replaced version of a running query is marked as dropped once its record is complete.
             if (version.dropped() && !versions.getLast().dropped()) {
+                long inputEnd = findRepairInputEnd(snapshot, version, confirmedFrontiers);
+                if (inputEnd < version.span().to()) {
+                    return new RecordFrontier(inputEnd, true, "", List.of());
+                }
                 continue;
             }
             List<FragmentStatus> outputs = listOutputs(version, fragments);
@@ -64,6 +68,18 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
             }
         }
         return new RecordFrontier(Timestamps.END, true, "", List.of());
+    }
+
+    /** A version that loses its state before it has all input is marked as dropped too, and a repair then waits for that input. */
+    private static long findRepairInputEnd(
+            CatalogSnapshot snapshot, QueryEntry version, Map<List<String>, Long> confirmedFrontiers) {
+        return version.listRepairs(snapshot).stream()
+                .filter(repair -> !repair.dropped()
+                        && repair.span().to() == version.span().to())
+                .flatMapToLong(repair -> streamKeys(QueryStreams.find(snapshot, repair), repair)
+                        .mapToLong(key ->
+                                Math.max(repair.span().from(), confirmedFrontiers.getOrDefault(key, Timestamps.END))))
+                .reduce(Timestamps.END, Math::min);
     }
 
     private static String describeFailure(CatalogSnapshot snapshot, QueryEntry version) {

@@ -107,7 +107,12 @@ public final class RecordReader implements SessionHandler {
                     && receivedEnd < data.segment().to() ->
                 addSegment(data.segment().slice(receivedEnd, current.request.to()), current);
             case FeedMessage.Trimmed _ -> failAttempt(AustralisException.Code.NOT_FOUND, "is trimmed");
-            case FeedMessage.Damaged _ -> failAttempt(AustralisException.Code.NOT_FOUND, "is damaged");
+            case FeedMessage.Damaged damaged
+            when damaged.isLost() ->
+                failAttempt(
+                        AustralisException.Code.NOT_FOUND,
+                        "continues at " + Timestamps.format(damaged.end()) + ", but is damaged");
+            case FeedMessage.Damaged _ -> failAttempt(AustralisException.Code.UNAVAILABLE, "is waiting for a repair");
             case FeedMessage.Data _, FeedMessage.FetchDone _ ->
                 failAttempt(AustralisException.Code.UNAVAILABLE, "is not stable on any reachable replica");
             default -> {}

@@ -12,7 +12,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.feed.FeedState;
@@ -46,6 +49,33 @@ class RecordFrontierTest {
                 Set.of(node));
 
         assertThat(frontier.isKnown()).isEqualTo(isKnown);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"22, 22", "50, 40"})
+    void recordEndsWhereTheRepairOfAReplacedVersionLacksInput(long inputSecond, long expectedSecond) {
+        AdminFixture cluster = new AdminFixture(1, 3);
+        cluster.executeSql(AdminFixture.CREATE_TABLE
+                + "CREATE STREAM '1' INTO events WITH (region = 'r01', site = '1', start = '1970-01-01T00:00:00Z');"
+                + "CREATE QUERY q WITH (start = 'earliest') AS SELECT snr FROM events");
+        cluster.executeSql(
+                "CREATE OR REPLACE QUERY q WITH (boundary = '1970-01-01T00:00:40Z') AS SELECT -snr AS snr FROM events");
+        CatalogDraft draft =
+                new CatalogDraft(((ReplicatedCatalog) cluster.getNode("r01-n01").getCatalog()).getReceivedState());
+        QueryEntry query = draft.getSnapshot().get(QueryEntry.KIND, "q");
+        QueryEntry lostVersion = query.listVersions(draft.getSnapshot()).getFirst();
+        QueryRecoverer.putRecordEnd(draft, lostVersion, Timestamps.END);
+        draft.putEntry(QueryEntry.KIND, lostVersion.name(), lostVersion.markDropped());
+        RecordRecomputer.putRepair(draft, lostVersion, new Span(0, 40 * SECOND));
+
+        RecordFrontier frontier = RecordFrontier.computeFrontier(
+                draft.getSnapshot(),
+                query.listVersions(draft.getSnapshot()),
+                List.of(),
+                Map.of(List.of("events", "r01", "1"), inputSecond * SECOND),
+                Set.of());
+
+        assertThat(frontier.time()).isEqualTo(expectedSecond * SECOND);
     }
 
     /** A status computes this for each query, on the event loop. */
