@@ -12,5 +12,6 @@ A cut-off region must be able to pause a site, and cannot learn whether that has
 **Cause.** `ScanErrorCounter` is in memory. A checkpoint has only the error count of the stage's own operators.
 
 **Fix.** Not attempted. The count belongs into the checkpoint and into the state that a replica copies from its peer, which changes both formats.
+A file of its own was rejected: it would be ahead of the checkpoint, so each restart would count the rows of its first step twice.
 
 **Test.** `ScanErrorCountTest`, which is expected to fail.

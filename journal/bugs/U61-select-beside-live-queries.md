@@ -16,3 +16,9 @@ No promise was broken, so nothing was changed. The full rate was not measured.
 
 **Replay.** Each step reads every entry that overlaps it whole, and the number of steps grows with the input too.
 `WideRowStepTest.replayOfOverlappingSegmentsReadsALinearNumberOfBytes`, which is expected to fail, counts the bytes read from a simulated disk.
+
+| Design, not built | Why not |
+|---|---|
+| Cache the entries, or take longer steps | With D bytes that overlap and M bytes of memory, whole entries must be read D / M times. |
+| Read only a step's part of an entry | An entry has one checksum, and its rows are in no order of time. It needs a new format of the log. |
+| Cut large segments by time at the primary | It decodes, sorts and encodes all backlog on the event loop, where such a segment is now stored as it arrives. |
