@@ -68,6 +68,10 @@ public final class RetainedCopy {
         return member.getStore().getLogged().getLastPosition();
     }
 
+    public LogPosition getCommittedPosition() {
+        return member.getStore().getCommitted().getLastPosition();
+    }
+
     public LogOutline getOutline() {
         return member.getStore().getLogged().getOutline();
     }

@@ -87,14 +87,7 @@ final class BackupAttempt {
                                                     catalog.image().state(),
                                                     gap.partition().table()))
                                     .forEach(gap -> verifier.verifyGap(node, gap));
-                            List<StoredFile> nodeFiles = downloadFiles(node, captures);
-                            verifier.verifyFiles(
-                                    node,
-                                    captures.stream()
-                                            .flatMap(capture -> capture.replicas().stream())
-                                            .toList(),
-                                    nodeFiles);
-                            return nodeFiles;
+                            return downloadFiles(node, captures, verifier);
                         })
                 .stream()
                 .flatMap(List::stream)
@@ -155,7 +148,7 @@ final class BackupAttempt {
         }
     }
 
-    private List<StoredFile> downloadFiles(String node, List<Capture> captures) {
+    private List<StoredFile> downloadFiles(String node, List<Capture> captures, FileVerifier verifier) {
         List<SourceFile> sourceFiles =
                 captures.stream().flatMap(capture -> capture.files().stream()).toList();
         try {
@@ -165,7 +158,13 @@ final class BackupAttempt {
             sessions.callNode(node, BackupMethods.RESUME_TRIMMING, sessions.getId());
             List<StoredFile> files = downloader.downloadFiles(sessions, node, sourceFiles);
             sessions.callNode(node, BackupMethods.VERIFY_SESSION, sessions.getId());
-            return files;
+            sessions.closeSession(node);
+            return verifier.verifyFiles(
+                    node,
+                    captures.stream()
+                            .flatMap(capture -> capture.replicas().stream())
+                            .toList(),
+                    files);
         } catch (RuntimeException exception) {
             downloader.distrustVersions(sourceFiles);
             throw exception;

@@ -11,6 +11,7 @@ import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.security.Permission;
 import org.australis.protocol.source.LogOutline;
+import org.australis.protocol.source.LogPosition;
 
 /**
  * The calls of a backup to one node, in their order. All but the first name the {@link BackupSession} that it has opened. UNAVAILABLE
@@ -61,7 +62,8 @@ final class BackupMethods {
             List<PausedStream> pausedStreams,
             Map<String, Long> fenceVersionsByTable) {}
 
-    record PartitionLog(PartitionId partition, LogOutline outline) {}
+    /** A failover may replace the entries of {@code outline} after {@code committedPosition}. */
+    record PartitionLog(PartitionId partition, LogOutline outline, LogPosition committedPosition) {}
 
     record PartitionGap(PartitionId partition, LogGap gap) {}
 

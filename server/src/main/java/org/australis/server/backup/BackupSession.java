@@ -107,7 +107,7 @@ final class BackupSession {
         for (PartitionEntry entry : request.partitions()) {
             RetainedCopy copy = getCompleteCopy(entry);
             capturedPositions.put(copy, copy.getLastPosition());
-            logs.add(new PartitionLog(entry.id(), copy.getOutline()));
+            logs.add(new PartitionLog(entry.id(), copy.getOutline(), copy.getCommittedPosition()));
             fenceVersionsByTable.merge(entry.id().table(), copy.getFenceVersion(), Math::max);
             copy.getGaps().forEach(gap -> gaps.add(new PartitionGap(entry.id(), gap)));
             copy.listPausedStreams()

@@ -71,7 +71,7 @@ final class FileDownloader {
         return stored;
     }
 
-    /** Makes later attempts compare each block of {@code files}, whose capture may have changed while it was read. */
+    /** Makes later attempts compare each block of {@code files}, whose capture may have changed while it was read, or had a temporary read error. */
     void distrustVersions(List<SourceFile> files) {
         files.forEach(file -> knownFilesByPath.computeIfPresent(
                 file.path(), (path, known) -> new StoredFile(path, known.size(), "", known.blockHashes())));

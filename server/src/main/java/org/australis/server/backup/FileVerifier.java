@@ -31,8 +31,9 @@ final class FileVerifier {
         this.faults = faults;
     }
 
-    /** Throws UNAVAILABLE unless {@code files} can be used. {@code replicas} has the status of each captured replica of {@code node}. */
-    void verifyFiles(String node, List<FragmentStatus> replicas, List<StoredFile> files) {
+    /** Throws UNAVAILABLE unless {@code files} can be used. {@code replicas} has the status of each captured replica of {@code node}.
+     * The result is {@code files} without the versions of the damaged ones, so that the next backup reads those again. */
+    List<StoredFile> verifyFiles(String node, List<FragmentStatus> replicas, List<StoredFile> files) {
         Set<StoredFile> damagedFiles = files.stream()
                 .filter(file -> !RecordFile.isIntact(new StoredFileReader(blocks, file)))
                 .collect(Collectors.toSet());
@@ -66,6 +67,11 @@ final class FileVerifier {
             refusedPaths.forEach(path -> faults.recordDamage(node, path));
             throw BackupMethods.createRetryError(node + " has damage in " + String.join(", ", refusedPaths) + advice);
         }
+        return files.stream()
+                .map(file -> damagedFiles.contains(file)
+                        ? new StoredFile(file.path(), file.size(), "", file.blockHashes())
+                        : file)
+                .toList();
     }
 
     /** Throws UNAVAILABLE if the previous backup has an entry of {@code lost}, which has not expired. */

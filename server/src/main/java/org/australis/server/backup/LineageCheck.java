@@ -26,7 +26,7 @@ final class LineageCheck {
                 log.partition(),
                 TableIdentityEntry.findCreationTime(
                         catalog.state(), log.partition().table()),
-                log.outline().getLastPosition());
+                log.committedPosition());
     }
 
     /** Throws CONFLICT unless {@code catalog} continues that of the previous backup. A damaged one is only compared by its id. */
@@ -39,7 +39,7 @@ final class LineageCheck {
         }
     }
 
-    /** Throws CONFLICT if one of {@code logs} lacks the last entry that the previous backup has of it. */
+    /** Throws CONFLICT if one of {@code logs} lacks the last committed entry that the previous backup has of it. */
     void checkLogs(List<PartitionLog> logs, CatalogImage catalog) {
         for (LogEnd end : previous == null ? List.<LogEnd>of() : previous.logEnds()) {
             if (logs.stream()

@@ -45,7 +45,7 @@ record Manifest(
     private static final int VERSION = 2;
     private static final int FIRST_VERSION = 1;
 
-    /** The last entry of an ingest partition. {@code tableCreationTime} tells it from that of a later table of the same name. */
+    /** The last committed entry of an ingest partition. {@code tableCreationTime} tells it from that of a later table of the same name. */
     record LogEnd(PartitionId partition, long tableCreationTime, LogPosition position) {}
 
     /** See {@link BackupMethods.SourceFile}. */

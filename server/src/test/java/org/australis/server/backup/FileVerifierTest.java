@@ -102,6 +102,18 @@ class FileVerifierTest {
                 .hasMessageContaining("use another directory");
     }
 
+    /** The damage may be the zeros of a temporary read error. */
+    @Test
+    void onlyAnIntactFileKeepsItsVersion() {
+        List<StoredFile> files =
+                List.of(storeFile(OPEN_NAME, 0, 3, 1), storeFile("000000000001.repair", 1, 2, NO_DAMAGE));
+
+        assertThat(new FileVerifier(new BlockStore(backupDirectory), List.of(), faults)
+                        .verifyFiles("n0", REPLICAS, files))
+                .extracting(StoredFile::version)
+                .containsExactly("", files.getLast().version());
+    }
+
     @Test
     void gapThatThePreviousBackupHasTooIsTaken() {
         List<StoredFile> files = List.of(storeFile("000000000000_1_3.log", 1, 3, NO_DAMAGE));
