@@ -26,7 +26,9 @@ public final class StepPlanner {
             high = Math.max(high, Math.min(limit, segment.rowsEnd()));
         }
         long bound = findBound(segments, start, high, maxRowCount);
-        return moveToEdge(segments, start, findMostAlignedTime(start, bound), bound);
+        long end = moveToEdge(segments, start, findMostAlignedTime(start, bound), bound);
+        // If the next step could not pass the bound either, each further step would only halve the distance to it.
+        return end < bound && estimateRowCount(segments, end, bound + 1) > maxRowCount ? bound : end;
     }
 
     /** Bisects {@code (start, end]} for the last time with at most {@code maxRowCount} earlier rows. Each round drops the segments that it has decided. */
