@@ -88,7 +88,7 @@ final class LaneSet {
     /** The time before which the forks behind the foremost lane have used up their share of the steps. */
     private long nextTrailingForkNanos = Long.MIN_VALUE;
 
-    /** When the foremost lane last had no overdue input ahead of it. */
+    /** When the foremost lane last had no overdue input ahead of it, or skipped input. */
     private long lastCurrentNanos;
 
     /** The stable lane reads from {@code cursor} on, and has output from {@code outputFrom} on. */
@@ -597,10 +597,11 @@ final class LaneSet {
         }
         nextLaneNumber++;
         revisedInputEnd = Math.max(revisedInputEnd, fork.outputFrom());
-        if (parent.equals(getForemostLane())) {
-            lastCurrentNanos = nowNanos;
-        } else {
+        if (!parent.equals(getForemostLane())) {
             chargeTrailingFork(Timestamps.subtract(fork.dueEnd(), fork.start()), nowNanos);
+        } else if (fork.outputFrom() > parent.getFrontier()) {
+            // A child that continues the output of its parent is as late as that.
+            lastCurrentNanos = nowNanos;
         }
         List<Lane> tentativeLanes = new ArrayList<>(listTentativeLanes());
         tentativeLanes.add(child);

@@ -96,6 +96,20 @@ class StepPolicyTest implements LaneInput, LaneSet.Listener {
         assertThat(lanes.getLanes()).hasSize(2).doesNotContain(trailingLane);
     }
 
+    /** N2922: an overloaded node evicts the input of a late lane, which causes a fork that continues its output. */
+    @Test
+    void laneSkipsAfterTheHorizonAlthoughItWasForkedMeanwhile() {
+        LaneSet lanes = createLanes(SECOND);
+        lanes.recordDeadline(PRESENT_STREAM, LIVE_FRONTIER, 60 * SECOND);
+        unavailableStreams = getStreams();
+        assertThat(lanes.tryForkLane(10 * SECOND, false)).isTrue();
+        assertThat(lanes.getForemostLane().getFrontier()).isEqualTo(LIVE_FRONTIER);
+
+        assertThat(lanes.tryForkLane(16 * SECOND, false)).isTrue();
+
+        assertThat(lanes.getForemostLane().getFrontier()).isEqualTo(60 * SECOND);
+    }
+
     @Test
     void snapshotsOfAFailedLaneEndWhenTheLastTentativeLaneIsPromoted() {
         LaneSet lanes = createLanes(60 * SECOND);
