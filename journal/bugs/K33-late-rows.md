@@ -36,4 +36,5 @@ also be wrong for a moment: `stalled` on a saturated connection, or `stable` at 
 
 **Tests.** `LiveBroadcasterTest.liveSegmentOvertakesTheRevisionsOfOldOutput`, and seed 8811455 of `AllFaultsSimulationTest`.
 
-**Now.** That case passes. `LatenessSimulationTest`, with seed 10161, is expected to fail.
+**Now.** That case passes. Seed 10161 passes since [N2920](N2920-empty-steps-before-a-dense-timestamp.md), and two causes beside a clock that is ahead are fixed as N2923 and N2924.
+Seed 96001963 of `LatenessSimulationTest` is expected to fail. [N2131](N2131-failing-soak-seeds.md) has its cause.

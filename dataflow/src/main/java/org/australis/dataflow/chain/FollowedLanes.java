@@ -300,12 +300,16 @@ final class FollowedLanes {
             lane.lastOutput.setFinalState(lane.pipeline, lane.footprints);
         }
 
+        boolean isLate = step.originNanos()
+                < context.getNowNanos() - context.query().getEntry().maxDelayNanos();
         if (!step.isWarmUp() && step.to() >= frontier) {
             frontier = step.to();
             newestLabel = lane.label;
             hasLiveOutput |= step.originNanos() != OriginTimeline.NO_ORIGIN;
-            isNewestOutputLate = step.originNanos()
-                    < context.getNowNanos() - context.query().getEntry().maxDelayNanos();
+            isNewestOutputLate = isLate;
+        } else if (!step.isWarmUp()) {
+            // While the source that is furthest ahead is silent, the live input of all others is behind the frontier.
+            isNewestOutputLate &= isLate;
         }
         return CompletableFuture.completedFuture(step);
     }

@@ -365,11 +365,10 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
             boolean hasStableRoot, boolean isSuccessor, IntPredicate scanFilter, EventLog log) {
         LaneState stable = states.getStableState();
 
-        OriginTimeline timeline = union.getTimeline();
         long outputFrom = hasStableRoot
                 ? findRootTime(isSuccessor)
-                : timeline.findLastSentBy(
-                        timeline.getLiveFrom(), getNowNanos() - query.getEntry().maxDelayNanos());
+                : union.getDeadlines()
+                        .findStartOfInputAfter(getNowNanos() - query.getEntry().maxDelayNanos());
         isRootAwaited = hasStableRoot ? stable.isStepStarted() : isRootAwaited;
         if (hasStableRoot ? isRootAwaited : outputFrom == Timestamps.END) {
             return null;

@@ -17,6 +17,9 @@ import org.australis.dataflow.feed.OriginTimeline;
 
 /** The live input of a head, from its arrival until its deadline. A deadline counts from the moment at which the source sent it. */
 final class DeadlineQueue {
+    /** By default, a table admits input that is this far ahead of the clock. */
+    private static final long MAX_LEAD = 60 * Timestamps.SECOND;
+
     private record LiveSpan(BitSet streams, long from, long to, long originNanos) {}
 
     private final OriginTimeline timeline;
@@ -47,6 +50,19 @@ final class DeadlineQueue {
         return lagging != null && lagging.getValue().to() > time
                 ? lagging.getValue().originNanos()
                 : timeline.findOrigin(time);
+    }
+
+    /**
+     * Returns the start of the input that was sent after {@code originNanos}, or {@code Timestamps.END} if none is recent. That of a source
+     * behind another counts if it lags by less than {@link #MAX_LEAD}.
+     */
+    long findStartOfInputAfter(long originNanos) {
+        long leadingStart = timeline.findLastSentBy(timeline.getLiveFrom(), originNanos);
+        return laggingSpans.stream()
+                .filter(span ->
+                        span.originNanos() > originNanos && span.from() > Timestamps.subtract(leadingStart, MAX_LEAD))
+                .mapToLong(LiveSpan::from)
+                .reduce(leadingStart, Math::min);
     }
 
     /** Returns whether recent input follows a backlog that contains {@code time}, whenever another source has last sent that time. */
