@@ -33,3 +33,11 @@ The same with `--seed 950231`. All six runs passed the gate and had no untrue ro
 |---|---|---|---|---|---|---|
 | cc10a336 | 15,758; 2,572; 4,554 | 600; 32; 13 | 26; 21; 5 | 28; 25; 25 | 7.9; 7.6; 7.5 | 3,809; 3,536; 3,350 |
 | fa6d7b72 | 9,527; 16,794; 16,198 | 459; 1,366; 0 | 32; 38; 38 | 35; 41; 39 | 8.6; 9.1; 9.1 | 4,012; 4,204; 4,311 |
+
+## The stalls of two 10-minute storms
+
+A second storm on 300 nodes, at 5215d498, had 396 late rows, the worst after 4.0 s, and a correction of 68.6 s. Other work used 4 of the 32 cores until 12 s after healing, and most late rows were due by then.
+The heads of its late `site_cluster` queries logged stalls of their event loops of 0.2 to 1 s, without a collection of that length.
+
+In both storms, about a third of the stalls in the first 10 s were in the start of a replay job, which is fixed as [N2925](N2925-job-start-blocks-the-loop.md).
+The stacks of the others, in the first storm, were spread over the ordinary work of members and heads, as expected of threads that wait for a core.

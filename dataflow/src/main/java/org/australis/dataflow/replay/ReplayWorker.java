@@ -75,7 +75,6 @@ final class ReplayWorker {
                     job = new RunningJob(endpoint, input, meter, programs, session, start);
                     restartIdleTimer();
                     jobs.add(job);
-                    job.resumeJob();
                 }
                 case JobMessage.Start _ -> session.send(new JobMessage.Refusal()::write);
                 case JobMessage.Credit credit when job != null -> job.setByteLimit(credit.byteLimit());

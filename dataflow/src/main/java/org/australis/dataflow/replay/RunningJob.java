@@ -5,16 +5,19 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.australis.core.io.Futures;
 import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.committed.CommittedInput;
 import org.australis.dataflow.input.committed.CommittedReader;
 import org.australis.dataflow.step.WorkMeter;
 import org.australis.transport.Endpoint;
 import org.australis.transport.session.Session;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +34,7 @@ final class RunningJob {
     private static final long HEAP_BYTES_PER_THREAD = 48 << 20;
 
     private enum State {
+        STARTING,
         PAUSED,
         READING,
         COMPUTING,
@@ -46,11 +50,13 @@ final class RunningJob {
     /** The tasks that have further messages, by their index. */
     private final Map<Integer, RunningTask> tasks = new LinkedHashMap<>();
 
-    private final CommittedReader reader;
     private final Scheduler.Timer timer;
     private final long expectedBytes;
     private final HeapBudget.Account account;
-    private State state = State.PAUSED;
+    private State state = State.STARTING;
+
+    /** Null while the job is {@code STARTING}. */
+    private @Nullable CommittedReader reader;
 
     /** Whether no step has ended since the last call of {@link #checkProgress}. */
     private boolean isSliceDue = true;
@@ -61,7 +67,6 @@ final class RunningJob {
     private long stateStartNanos;
     private final Map<State, Long> durationsByState = new EnumMap<>(State.class);
 
-    /** {@code programs} must {@linkplain JobPrograms#canRunTask be able to run} each task. */
     RunningJob(
             Endpoint endpoint,
             CommittedInput committedInput,
@@ -76,12 +81,9 @@ final class RunningJob {
         stateStartNanos = endpoint.monotonicNanos();
         expectedBytes = start.expectedBytes();
         account = endpoint.heap().openAccount(HeapBudget.Holder.REPLAY_JOBS);
-        for (ReplayTask task : start.tasks()) {
-            tasks.put(tasks.size(), new RunningTask(endpoint.environment().clock(), programs, task, input));
-        }
-        reader = input.openReader(committedInput);
         timer = endpoint.scheduler()
                 .scheduleRepeatedly(endpoint.timeouts().sessionTimeoutNanos() / 4, this::checkProgress);
+        scheduleNextTask(start.tasks(), programs, committedInput);
     }
 
     static int findMaxThreadCount(Endpoint endpoint) {
@@ -93,7 +95,9 @@ final class RunningJob {
 
     /** Returns the memory that the job has or may soon have. */
     long estimateBytes() {
-        return tasks.isEmpty() ? outbox.getQueuedBytes() : Math.max(expectedBytes, peakBytes);
+        return tasks.isEmpty() && state != State.STARTING
+                ? outbox.getQueuedBytes()
+                : Math.max(expectedBytes, peakBytes);
     }
 
     void setByteLimit(long byteLimit) {
@@ -104,11 +108,11 @@ final class RunningJob {
     void resumeJob() {
         outbox.sendMessages();
         if (state == State.PAUSED) {
-            account.setBytes(countAllocatedBytes() + reader.countBufferedBytes());
+            account.setBytes(countAllocatedBytes() + getReader().countBufferedBytes());
         }
         if (state == State.PAUSED && !tasks.isEmpty() && outbox.getQueuedBytes() < getHeapBytes() / 8) {
             setState(State.READING);
-            Futures.addCallbacks(reader.readStep(), this::runStep, error -> {
+            Futures.addCallbacks(getReader().readStep(), this::runStep, error -> {
                 LOG.debug("Ending a job of {}: {}", session.getPeerName(), error.getMessage());
                 close();
             });
@@ -125,8 +129,43 @@ final class RunningJob {
         tasks.clear();
         account.setBytes(0);
         timer.cancel();
-        reader.close();
+        if (reader != null) {
+            reader.close();
+        }
         session.close();
+    }
+
+    /**
+     * A node's first task of a query compiles its conditions and matches all streams. A job can have dozens, so each starts in a background
+     * task of its own, and live rows pass between them.
+     */
+    private void scheduleNextTask(List<ReplayTask> allTasks, JobPrograms programs, CommittedInput committedInput) {
+        if (tasks.size() == allTasks.size()) {
+            reader = input.openReader(committedInput);
+            setState(State.PAUSED);
+            resumeJob();
+            return;
+        }
+        ReplayTask task = allTasks.get(tasks.size());
+        // Like the frames that request it, the start of a job precedes the steps over backlog.
+        endpoint.scheduler().executeInBackground(Timestamps.BEGINNING, () -> {
+            try {
+                // The catalog may have changed since the job was accepted.
+                if (isClosed() || !programs.canRunTask(task)) {
+                    close();
+                    return;
+                }
+                tasks.put(tasks.size(), new RunningTask(endpoint.environment().clock(), programs, task, input));
+                scheduleNextTask(allTasks, programs, committedInput);
+            } catch (RuntimeException exception) {
+                LOG.warn("Cannot start a job of {}", session.getPeerName(), exception);
+                close();
+            }
+        });
+    }
+
+    private CommittedReader getReader() {
+        return Objects.requireNonNull(reader);
     }
 
     /** One expensive task must not delay the others for long. */
@@ -177,7 +216,8 @@ final class RunningJob {
         }
         setState(State.PAUSED);
         stepCount++;
-        peakBytes = Math.max(peakBytes, countAllocatedBytes() + reader.countBufferedBytes() + step.getDecodedBytes());
+        peakBytes =
+                Math.max(peakBytes, countAllocatedBytes() + getReader().countBufferedBytes() + step.getDecodedBytes());
         isSliceDue |=
                 tasks.values().stream().mapToLong(RunningTask::getOutputBytes).sum() > getHeapBytes() / 32;
         tasks.forEach((index, task) -> {
@@ -201,7 +241,7 @@ final class RunningJob {
                     inputRowCount,
                     session.getPeerName(),
                     durationsByState);
-            reader.close();
+            getReader().close();
         }
         resumeJob();
     }

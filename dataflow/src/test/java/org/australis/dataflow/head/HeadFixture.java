@@ -49,7 +49,7 @@ import org.australis.testkit.SimulatedWorld;
 import org.jspecify.annotations.Nullable;
 
 /** The lanes of a query that counts the rows of the sites a and b in each second, in virtual time. Event time begins at 0. */
-final class HeadFixture implements StageOutput {
+public final class HeadFixture implements StageOutput {
     static final long TICK = SECOND / 10;
     static final long DEADLINE_NANOS = 2 * SECOND;
 
@@ -159,6 +159,10 @@ final class HeadFixture implements StageOutput {
                 query,
                 List.of(0, 0),
                 listener);
+    }
+
+    public static DeployedQuery createCountingQuery() {
+        return new HeadFixture(0).query;
     }
 
     LaneDriver getDriver() {
