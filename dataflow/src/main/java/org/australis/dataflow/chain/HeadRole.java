@@ -44,7 +44,7 @@ final class HeadRole {
     /** The tree that was started when the stable lane became late. It runs without demand while that lasts. */
     private @Nullable OwnTree mainTree;
 
-    /** Whether the main tree has ended because the last stage could not follow it, or for lack of memory. */
+    /** Whether the main tree has ended because the last stage could not follow it, for lack of memory, or because it has expired. */
     private boolean isMainTreeAbandoned;
 
     private boolean isStartPending;
@@ -96,7 +96,11 @@ final class HeadRole {
                     isUsed && !demand.refusesSnapshots(),
                     demand.resultFrontier());
         }
-        closeTrees(own -> !own.equals(mainTree) && now - own.lastUseNanos > demandTimeoutNanos);
+        closeTrees(own -> own.suspension.checkExpiry(demand, lateTrees.contains(own.tree), now)
+                || (!own.equals(mainTree) && now - own.lastUseNanos > demandTimeoutNanos));
+        if (mainTree != null && !trees.contains(mainTree)) {
+            abandonMainTree();
+        }
         return new LaneMessage.Offer(
                 Timeliness.BLOCKED,
                 false,
@@ -114,7 +118,7 @@ final class HeadRole {
         trees.forEach(own -> own.driver.resumeSteps());
     }
 
-    /** Keeps the main tree from starting again, since it would take the same memory. */
+    /** Keeps the main tree from starting again, since it would take the same memory, or be as late. */
     void abandonMainTree() {
         isMainTreeAbandoned |= mainTree != null;
         mainTree = null;

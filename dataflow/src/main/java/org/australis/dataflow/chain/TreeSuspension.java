@@ -5,7 +5,8 @@ import org.australis.core.time.Timestamps;
 
 /**
  * Decides when a head pauses a tree whose output stays late while the correction advances. Such a tree lacks processing time, and takes
- * it from the stable lanes, which would deliver fresh output sooner without it.
+ * it from the stable lanes, which would deliver fresh output sooner without it. If they do not, the tree expires, so that the last stage
+ * requests one that starts at the live input.
  */
 final class TreeSuspension {
     private final LaneTree tree;
@@ -14,6 +15,12 @@ final class TreeSuspension {
     private long lastProgressNanos;
     private long lastFaultNanos;
     private long lastUsefulNanos;
+    private long lastTimelyNanos;
+
+    /** The last moment at which the tree had a use, with the value of {@link #resultFrontier} then. */
+    private long pauseNanos;
+
+    private long pauseFrontier = Timestamps.BEGINNING;
 
     TreeSuspension(LaneTree tree, Timeouts timeouts, long nowNanos) {
         this.tree = tree;
@@ -21,6 +28,7 @@ final class TreeSuspension {
         lastProgressNanos = nowNanos;
         lastFaultNanos = nowNanos;
         lastUsefulNanos = nowNanos;
+        lastTimelyNanos = nowNanos;
     }
 
     /** Records {@code demand}, and returns whether the tree must pause. The output of a tree that {@code isCatchingUp} is not due. */
@@ -44,5 +52,28 @@ final class TreeSuspension {
             lastUsefulNanos = nowNanos;
         }
         return nowNanos - lastUsefulNanos > periodNanos;
+    }
+
+    /**
+     * Returns whether a tree with a stable root is paused and has had no timely output for five periods, while the correction is slower
+     * than real time even without it. Call it after each {@link #checkSuspension}.
+     *
+     * @param isLate whether the output of the tree is late already at its head
+     */
+    boolean checkExpiry(LaneMessage.Demand demand, boolean isLate, long nowNanos) {
+        if (!isLate && demand.timelyTreeIds().contains(tree.id())) {
+            lastTimelyNanos = nowNanos;
+        }
+        if (lastUsefulNanos == nowNanos || pauseFrontier == Timestamps.BEGINNING) {
+            pauseNanos = nowNanos;
+            pauseFrontier = resultFrontier;
+        }
+        long elapsedNanos = nowNanos - pauseNanos;
+        // If requested trees expired too, those of several queries would keep each other's corrections slow.
+        return tree.hasStableRoot()
+                && demand.isResultLate()
+                && elapsedNanos > periodNanos
+                && nowNanos - lastTimelyNanos > 5 * periodNanos
+                && resultFrontier < Timestamps.add(pauseFrontier, elapsedNanos);
     }
 }

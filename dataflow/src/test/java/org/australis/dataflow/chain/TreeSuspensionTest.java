@@ -11,9 +11,10 @@ import org.junit.jupiter.api.Test;
 class TreeSuspensionTest {
     private static final LaneTree TREE = new LaneTree(7, new Route(PlanFragment.FIRST, "head", List.of()), true, 0, 0);
 
-    private final TreeSuspension suspension = new TreeSuspension(TREE, Timeouts.DEFAULT, 0);
+    private TreeSuspension suspension = new TreeSuspension(TREE, Timeouts.DEFAULT, 0);
     private long nowNanos;
     private boolean hasSteadyLag;
+    private boolean hasExpired;
 
     @Test
     void treePausesOnlyOnceItsOutputStaysLate() {
@@ -41,6 +42,34 @@ class TreeSuspensionTest {
         assertThat(runSeconds(1, false, true, LongUnaryOperator.identity())).isFalse();
     }
 
+    @Test
+    void pausedTreeExpiresIfTheCorrectionIsSlowerThanRealTime() {
+        runSeconds(15, false, false, time -> time / 2);
+        assertThat(hasExpired).isFalse();
+        runSeconds(1, false, false, time -> time / 2);
+        assertThat(hasExpired).isTrue();
+    }
+
+    @Test
+    void requestedTreeDoesNotExpire() {
+        suspension = new TreeSuspension(new LaneTree(TREE.id(), TREE.route(), false, 0, 0), Timeouts.DEFAULT, 0);
+
+        assertThat(runSeconds(100, false, false, time -> time / 2)).isTrue();
+        assertThat(hasExpired).isFalse();
+    }
+
+    @Test
+    void pausedTreeWaitsForACorrectionThatGains() {
+        runSeconds(100, false, false, time -> 2 * time);
+        assertThat(hasExpired).isFalse();
+    }
+
+    @Test
+    void lateTreeDoesNotExpireWhileAbsentInputStopsTheCorrection() {
+        runSeconds(100, false, true, _ -> 1);
+        assertThat(hasExpired).isFalse();
+    }
+
     /** Returns whether the tree is suspended at the end. {@code resultFrontier} is a function of the time. */
     private boolean runSeconds(
             int secondCount, boolean isTimely, boolean lacksInput, LongUnaryOperator resultFrontier) {
@@ -62,6 +91,7 @@ class TreeSuspensionTest {
                     new LocalReplica.Condition(Timeliness.BLOCKED, false, true, false, lacksInput, hasSteadyLag),
                     false,
                     nowNanos);
+            hasExpired |= suspension.checkExpiry(demand, !isTimely, nowNanos);
         }
         return isSuspended;
     }
