@@ -1,6 +1,6 @@
 # U17: the state is `stable` while output is far behind
 
-Status: fixed, except for old input that arrives as new, which is [N930](N930-old-input-at-the-live-pace.md)
+Status: fixed, except for old input that arrives as new, which is [N930](N930-old-input-at-the-live-pace.md), and a new subscription that reaches no replica, which is [N3002](N3002-new-subscription-without-a-replica.md)
 
 - **Found by** the independent check and the record tester, both models. The fixed cause was found by reading `StallDetector`.
 - **Symptom.** A reader that takes 15 s for a record is `stable` throughout.

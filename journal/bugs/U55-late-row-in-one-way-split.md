@@ -7,4 +7,5 @@ Status: not reproduced, and not diagnosed; each was seen once, in the runtime th
 - **The tentative output.** Six subscriptions that read nothing from the cut-off region were tentative 281 s into a 10-minute split. Simulated splits of 300 and 330 s did not reproduce it ([K32](K32-slow-correction.md)).
 - **Check.** `bench faults --seed 968973 --nodes-per-region 2 --rate 2000 --faults ONE_WAY_SPLIT,PARTIAL_SPLIT --duration 120s`, once on 4 cores, had five one-way splits and no violation. The worst latency was 2.2 s.
   That is a fifth of the original load. A 10-minute `region-split` has not been repeated.
-- **Test.** None. The benchmark runs in real time, so its seed does not fix the schedule, and neither symptom has a known cause.
+- **Test.** `NetworkFaultTest.queryThatReadsNothingFromACutOffRegionStaysStableForTenMinutes` passes, so no timer or counter of the simulated protocols causes the tentative output.
+  It cannot show a shortage of CPU, which that run's journal suspects. No test can be expected to fail, since neither symptom has recurred.

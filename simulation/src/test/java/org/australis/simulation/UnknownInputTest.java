@@ -70,6 +70,33 @@ class UnknownInputTest {
         assertThat(reader.getState()).isNotEqualTo(FeedState.STABLE);
     }
 
+    @Test
+    void newSubscriptionWithoutAReplicaIsStalledBeforeALongBound() {
+        RecordReader newReader = subscribeWithoutReplica();
+
+        script.world.runFor(4 * SECOND);
+
+        assertThat(newReader.getState()).isEqualTo(FeedState.STALLED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N3002", withExceptions = AssertionError.class)
+    void newSubscriptionWithoutAReplicaIsNeverStable() {
+        RecordReader newReader = subscribeWithoutReplica();
+
+        script.world.runFor(4 * SECOND);
+
+        assertThat(newReader.listStates()).doesNotContain(FeedState.STABLE);
+    }
+
+    private RecordReader subscribeWithoutReplica() {
+        script.createQuery("slow", "regions = 'r3', replicas = 1, max_delay = '10s'", "SELECT amount FROM readings");
+        sendLiveSeconds(0, 3, 1, 2);
+        script.world.getNetwork().isolate("r3");
+        sendLiveSeconds(3, 8, 1, 2);
+        return script.subscribe("slow", 0);
+    }
+
     private void sendLiveSeconds(long fromSecond, long toSecond, int... streams) {
         for (long second = fromSecond; second < toSecond; second++) {
             for (int stream : streams) {

@@ -25,6 +25,9 @@ final class StallDetector {
     /** A new subscription reports the backlog of its start after this time, before it would first repeat its initial state. */
     private static final long INITIAL_BACKLOG_NANOS = 800 * Timestamps.MILLISECOND;
 
+    /** A new subscription waits at most this long for a replica, since the stall may have begun long before. */
+    private static final long MAX_INITIAL_SILENCE_NANOS = 3 * Timestamps.SECOND;
+
     private final Clock clock;
     private final long pollPeriodNanos;
     private final long creationNanos;
@@ -94,7 +97,10 @@ final class StallDetector {
             FeedReceiver receiver, long maxDelayNanos, Supplier<MissingInput> absenceSupplier) {
         long overdueNanos = findOverdueNanos(maxDelayNanos);
         boolean hasOrigin = newestOriginNanos != OriginTimeline.NO_ORIGIN;
-        boolean isOverdue = (hasOrigin ? newestOriginNanos : startNanos) < overdueNanos;
+        long timeoutNanos = hasOrigin || hasCaughtUp || receiver.hasResponsiveReplica()
+                ? maxDelayNanos
+                : Math.min(maxDelayNanos, MAX_INITIAL_SILENCE_NANOS);
+        boolean isOverdue = (hasOrigin ? newestOriginNanos : startNanos) < findOverdueNanos(timeoutNanos);
         if (receiver.getInputOriginNanos() > inputOriginNanos) {
             inputOriginNanos = receiver.getInputOriginNanos();
             // A restarted replica also announces input whose output was delivered, with a slightly later origin.
