@@ -1,10 +1,10 @@
 # N248: Some lost blocks of stopped versions are not recomputed
 
-Status: fixed where the stored data determines the rows; no fix is possible for the rest
+Status: open, narrowed. No fix is possible for the rows on which the candidates differ.
 
 - **Found by** the developer of the fix of [K2](K2-record-repair.md), a model.
 - **Symptom.** Every copy of a block of a dropped or replaced version is damaged. Readers got an error although the input was retained, if another stream started before that block's end.
-- **Cause.** A repair must read exactly the streams that the version read. 8c515bd9 and earlier releases did not store how many there were at the stop.
+- **Cause.** A repair must read exactly the streams that the version read. cc10a336 and earlier releases did not store how many there were at the stop.
 - **Fixed: a later stream.** The repair reads only the streams that `RecordEndEntry` counts, and the ingest log omits the rows of the others.
   `lastMembershipVersion` could not do that: a stream that is created while no query runs gets no new membership version.
 
@@ -32,6 +32,9 @@ Two candidates give different rows in the lost span, agree with every intact blo
 Both streams have the same membership version, since no query runs at their creation. In both, a replica of q then moves and the table gets a stream with a later start, which rewrites their catalog entries.
 After the upgrade, every replica of q loses its disk. A has delivered the row, and B has not. Any recomputation changes the stable record in one of them,
 so the reader gets the error that names the gap. 
+
+**Open, and fixable.** If two candidates differ anywhere, all damaged spans stay gaps, also the times at which their rows are equal. A reviewer, a model, found that.
+The search would have to return the spans on which all candidates agree. `RecomputedRecordTest.rowsBeforeTheFirstDifferenceOfTheCandidatesAreRecomputed` is expected to fail.
 
 **Limit of the proof.** Step 2 assumes that the ingest log has lost no committed span. If it has, step 4 still excludes a wrong candidate while the digest is intact.
 

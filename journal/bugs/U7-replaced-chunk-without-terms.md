@@ -1,6 +1,6 @@
 # U7: A whole chunk of replaced entries from 8c515bd9 or earlier is not always detected
 
-Status: fixed while any holder has the committed entries; no fix is possible for the rest
+Status: open, narrowed. It is fixed beside a holder that is not restored, and no fix is possible if one copy is left.
 
 Known from the journal, and reproduced on a log. It takes a file-by-file copy of a node of such a release, made across a failover that replaced more than a chunk of uncommitted entries.
 
@@ -33,7 +33,13 @@ Chunk 2 has the same bytes in both, since it stores no term. The checkpoint has 
 In A the cluster must serve S6 ([restore](../../docs/restore.md#restore-all-nodes)), and in B it must not. No program can do both. The same holds if the true chunk had a further span with rows, in a trimmed log:
 in A, a trimmed segment without rows has covered that span, and backlog has followed it.
 
-If restored holders differ and none is checked, the same pair of histories shows that nothing tells which is right, unless the spans differ.
+## Open, and fixable
+
+A reviewer, a model, found these by reading. Both need all holders to be restored.
+
+- **The chunk with more rows wins.** If the restarted source has sent a span with fewer rows, that is the replaced one, even against two true copies. Nothing tells which is right, but the difference is seen, so an error is possible:
+  a chunk should win only if its spans include the other's and more.
+- **After `FORCE RECOVERY`,** a copy counts as checked although it was not compared. It then wins against a true copy that returns later.
 
 | Attempt | Why it failed |
 |---|---|
@@ -43,3 +49,4 @@ If restored holders differ and none is checked, the same pair of histories shows
 
 **Tests.** `RestoredEarlyLogTest`; `ChunkVersionTest.chunkThatContinuesReplacedEntriesIsNotUsed`, `.chunkOfARestoredCopyIsNotUsedIfItsSegmentsAreContradicted` and `.chunkAfterTheCheckpointIsNotUsedIfItRepeatsASegment`.
 `RestoredEarlyLogTest.otherRowsThatEveryCopyHasAreAnError` is history B, and is expected to fail; `.soundCopiesNeedNoOperator` is history A.
+`.replacedChunkWithMoreRowsDoesNotWin` is expected to fail too.

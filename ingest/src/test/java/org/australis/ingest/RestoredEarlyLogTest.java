@@ -98,6 +98,29 @@ class RestoredEarlyLogTest {
         assertNoCopyServesTheChunk(Difference.OTHER_ROWS);
     }
 
+    /** An error would be right too. */
+    @Test
+    @ExpectedToFail(value = "U7", withExceptions = AssertionError.class)
+    void replacedChunkWithMoreRowsDoesNotWin() {
+        members.forEach(SimulatedProcess::crash);
+        members.subList(1, 3).forEach(member -> restoreCopy(member, entry -> entry));
+        restoreCopy(members.getFirst(), entry -> {
+            LogEntry.Segment segment = (LogEntry.Segment) entry.entry();
+            Batch rows = Batch.concatenate(List.of(
+                    site.generateRows(segment.from(), segment.to()), TestSite.buildRows(segment.from(), 0, 0, 7)));
+            return SegmentRows.encode(
+                            LogEntry.Segment.describe(segment.streams(), segment.from(), segment.to(), rows), rows)
+                    .encoded();
+        });
+        members.forEach(SimulatedProcess::restart);
+        world.runFor(30 * SECOND);
+
+        members.stream()
+                .map(SimulatedProcess::getName)
+                .filter(node -> cluster.findView(node).getRetainedFrom() == BEGINNING)
+                .forEach(this::assertAllRows);
+    }
+
     private void assertNoCopyServesTheChunk(Difference difference) {
         restoreAllCopies(difference::editEntry);
         members.forEach(SimulatedProcess::restart);

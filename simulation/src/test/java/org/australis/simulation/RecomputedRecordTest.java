@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damages the same block in every replica of a record whose input is retained. */
 class RecomputedRecordTest {
@@ -156,6 +157,16 @@ class RecomputedRecordTest {
         eraseRecordNodes();
 
         assertThat(readRecordToItsEnd().formatStableValues()).hasSize(30).isEqualTo(expectedValues);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N248", withExceptions = AssertionError.class)
+    void rowsBeforeTheFirstDifferenceOfTheCandidatesAreRecomputed() {
+        List<String> expectedValues = dropQueryBesideSecondStream(true, false, new ScriptedCluster.Reading(50, 0));
+
+        eraseRecordNodes();
+
+        assertThat(readRecordToItsEnd().formatStableValues()).isEqualTo(expectedValues.subList(0, 25));
     }
 
     /** Both histories leave the same catalog and input, and have delivered different rows. */
