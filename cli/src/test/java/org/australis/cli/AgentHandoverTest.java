@@ -157,6 +157,25 @@ class AgentHandoverTest extends SingleNodeFixture {
         assertThat(readRecord(table)).contains("1,11,10", "1,11,30");
     }
 
+    /** The second agent holds the row as a possible repetition, and no marker lets it compare that row. */
+    @Test
+    void anEarlyRowAfterABreakSurvivesAKill() throws Exception {
+        createTable("early", 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        startFollowing("early", file).close();
+        Files.writeString(file, formatRows("1.5,1,15"));
+        try (CommandProcess agent = startCommand("ingest", "early", file, "--follow", "--marker=END")) {
+            agent.waitForOutput("rows read 1");
+        }
+
+        runWithInput("", "ingest", "early", "--close", "--on-gap=abandon").assertSuccess();
+
+        assertThat(directory.resolve("spool/early.rejected.jsonl"))
+                .content()
+                .hasLineCount(1)
+                .contains("\"n\":15");
+    }
+
     @Test
     void aRowThatCorrectedInputRepeatsIsNotAlsoRejected() {
         createTable("resupplied", 1);

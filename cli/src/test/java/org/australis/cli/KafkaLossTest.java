@@ -359,6 +359,25 @@ class KafkaLossTest extends SingleNodeFixture {
         assertThat(readRecordUntil("shared", 5)).isEqualTo("1,11,0 1,11,4");
     }
 
+    /** The agent is stopped until the restored log has outgrown its position. */
+    @Test
+    void aRunningAgentNoticesARestoredBroker() throws Throwable {
+        String name = "copied_running";
+        createTableAndTopic(name, 1);
+        try (CommandProcess agent = startCommand(createCommand(name, "--marker=#end"))) {
+            broker.restoreCopyAfter(() -> {
+                sendValues(name, formatJson(0, 1), "#end " + formatTime(1));
+                agent.waitForOutput("acknowledged 1");
+                agent.sendSignal("STOP");
+            });
+            sendValues(name, formatJson(2, 1), formatJson(3, 1), formatJson(4, 1), "#end " + formatTime(5));
+            agent.sendSignal("CONT");
+            assertThat(agent.waitForOutput("no longer has the records|acknowledged 2")
+                            .group())
+                    .startsWith("no longer");
+        }
+    }
+
     /** The operator answers the refusal by granting the operation and changing the policy at once. */
     @Test
     void aCompactionThatWasRefusedWithoutItsPolicyLeavesAGap() throws Exception {

@@ -44,13 +44,15 @@ public final class DisorderFilter {
 
     private final String timeColumn;
     private final long maxDisorderNanos;
+    /** How far an unread row may be after the row that follows it. */
+    private long gapDisorderNanos;
 
     private final long maxLagNanos;
     private final ChunkFilter chunkFilter;
     private final int senderCount;
     private final MarkerTracker markers;
     final RowProgress progress;
-    private final LostSpans losses;
+    private LostSpans losses;
     private long firstMarkerTime = Timestamps.END;
 
     private long earliestTime = Timestamps.END;
@@ -69,6 +71,7 @@ public final class DisorderFilter {
         this.chunkFilter = chunkFilter;
         timeColumn = table.schema().getField(table.timeColumn()).name();
         this.maxDisorderNanos = maxDisorderNanos;
+        gapDisorderNanos = maxDisorderNanos;
         this.senderCount = senderCount;
         markers = new MarkerTracker(senderCount);
         progress = new RowProgress(senderCount);
@@ -100,8 +103,11 @@ public final class DisorderFilter {
         restoreState(new State(Timestamps.END, storedLatestTime, boundary, Timestamps.END, List.of()), List.of());
     }
 
-    /** Makes no row advance the boundary, for input that merges several backlogs. */
-    public void deferRows() {
+    /** Makes no row advance the boundary, for input that merges several backlogs. A gap ends {@code backlogNanos} later. Call it first. */
+    public void deferRows(long backlogNanos) {
+        gapDisorderNanos = Timestamps.add(maxDisorderNanos, backlogNanos);
+        losses = new LostSpans(gapDisorderNanos);
+        precedingRows = new PrecedingRows(gapDisorderNanos, Timestamps.END, false);
         progress.deferRows();
     }
 
@@ -143,7 +149,7 @@ public final class DisorderFilter {
         earliestTime = state.earliestTime();
         latestTime = state.latestTime();
         precedingRows =
-                new PrecedingRows(maxDisorderNanos, state.precedingRowsEnd(), latestTime != Timestamps.BEGINNING);
+                new PrecedingRows(gapDisorderNanos, state.precedingRowsEnd(), latestTime != Timestamps.BEGINNING);
         long confirmedTime =
                 maxDisorderNanos == Timestamps.END ? latestTime : Timestamps.add(state.boundary(), maxDisorderNanos);
         progress.restoreTime(Math.min(latestTime, confirmedTime), openConnections);

@@ -268,6 +268,9 @@ final class IngestRun implements AutoCloseable {
             cutter.listCursors().forEach(StreamCursor::detectGap);
         }
         spool.listStreams(acquirer.getStreams());
+        if (!rows.isEmpty() && continuity.followsGap()) {
+            spool.listStartBoundaries(cutter.listCursors(), heldRows.ownRows.getNextTime());
+        }
         if (!rejections.isEmpty()) {
             spool.syncCursor();
             try {

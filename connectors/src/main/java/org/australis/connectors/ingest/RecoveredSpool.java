@@ -1,5 +1,6 @@
 package org.australis.connectors.ingest;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.client.Source;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -27,6 +29,8 @@ final class RecoveredSpool {
     /** The nanosecond after the latest held row of any stream. */
     final long heldEnd;
 
+    private final Map<String, Long> startBoundaries;
+
     /** The nanosecond after the latest taken row. */
     long takenEnd = Timestamps.BEGINNING;
 
@@ -36,9 +40,22 @@ final class RecoveredSpool {
         completion = source.getRecoveryCompletion();
         heldEnd = findRowsEnd(source.getRecovery().heldRows());
         inputState = directory.readInputState();
+        startBoundaries = directory.readStartBoundaries();
         cursor = source.getRecovery().cursor().isEmpty()
                 ? null
                 : InputCursor.decodeCursor(source.getRecovery().cursor());
+    }
+
+    /** Returns those of a stream's held {@code rows} that are in no segment or file. The runs of this machine have passed it to {@code sentBoundary}. */
+    Batch selectUnsentRows(String stream, Batch rows, long sentBoundary) {
+        long segmentsEnd = source.getRecovery().boundaries().getOrDefault(stream, Timestamps.BEGINNING);
+        long startBoundary = startBoundaries.getOrDefault(stream, Timestamps.BEGINNING);
+        long[] times = rows.times();
+        return SegmentCutter.selectRows(
+                rows,
+                IntArrayList.toList(IntStream.range(0, rows.rowCount())
+                        .filter(row -> times[row] >= sentBoundary
+                                || (times[row] >= segmentsEnd && times[row] < startBoundary))));
     }
 
     /** The rows stay in the spool until a boundary has passed them, so a crash of this run leaves them to the next. */

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -27,6 +28,7 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
     private static final String STREAM_LIST = "streams.v1";
     private static final String INPUT_STATE = "input.v2.json";
     private static final String TABLE_CREATION_TIME = "table.v1.json";
+    private static final String START_BOUNDARIES = "start-boundaries.v1.json";
     private static final String LEGACY_INPUT_STATE = "input.v1.json";
 
     /** What later runs do with the held rows of a run. The names are stored. */
@@ -44,6 +46,8 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
             return new InputState(cursorKey, inputId, hasMarkers, newValidity);
         }
     }
+
+    private record StartBoundaries(Map<String, Long> boundariesByStream) {}
 
     static RunDirectory selectNew(Path root, String table) {
         return new RunDirectory(root.resolve(encodeName(table)).resolve(createUniqueName()), Set.of());
@@ -99,6 +103,16 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
     /** Lists {@code encodedNames} durably, and creates the list even if there are none. Call it before anything is spooled. */
     void addStreams(List<String> encodedNames) {
         StateFiles.appendToFile(path.resolve(STREAM_LIST), encodedNames.isEmpty() ? List.of("") : encodedNames);
+    }
+
+    /** Stores the boundaries that streams had at the start of the run, which holds earlier rows of them. */
+    void storeStartBoundaries(Map<String, Long> boundariesByStream) {
+        StateFiles.replaceFile(path.resolve(START_BOUNDARIES), new StartBoundaries(boundariesByStream));
+    }
+
+    Map<String, Long> readStartBoundaries() {
+        StartBoundaries content = StateFiles.readFile(path.resolve(START_BOUNDARIES), StartBoundaries.class);
+        return content == null ? Map.of() : content.boundariesByStream();
     }
 
     void storeTableCreationTime(long time) {

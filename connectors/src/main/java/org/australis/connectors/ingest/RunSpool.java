@@ -1,7 +1,10 @@
 package org.australis.connectors.ingest;
 
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.australis.client.Source;
@@ -27,6 +30,7 @@ final class RunSpool implements AutoCloseable {
     private @Nullable InputCursor cursor;
 
     private int listedStreamCount;
+    private final Map<String, Long> startBoundaries = new HashMap<>();
 
     private volatile @Nullable InputCursor durableCursor;
 
@@ -70,6 +74,21 @@ final class RunSpool implements AutoCloseable {
             List<String> newStreams = streams.subList(listedStreamCount, streams.size());
             progress.retryWrite(() -> context.registry().registerStreams(target, newStreams));
             listedStreamCount = streams.size();
+        }
+    }
+
+    /**
+     * Call it before a row from {@code earliestTime} on is held after a gap. One before the boundary of its stream may be late instead of
+     * repeated, so a later run must not take it for one that a step has passed.
+     */
+    void listStartBoundaries(Collection<StreamCursor> cursors, long earliestTime) {
+        RunDirectory target = directory;
+        int storedCount = startBoundaries.size();
+        cursors.stream()
+                .filter(stream -> earliestTime < stream.resumePoint.boundary())
+                .forEach(stream -> startBoundaries.put(stream.stream.name(), stream.resumePoint.boundary()));
+        if (target != null && startBoundaries.size() > storedCount) {
+            progress.retryWrite(() -> target.storeStartBoundaries(startBoundaries));
         }
     }
 

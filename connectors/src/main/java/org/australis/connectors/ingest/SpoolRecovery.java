@@ -196,7 +196,7 @@ final class SpoolRecovery implements AutoCloseable {
     /** Moves the held rows of a resumed stream to {@code heldRows}, or to a file if their span is committed. {@code overlap} is the user's. */
     void takeHeldRows(String stream, ResumePoint point, HeldRows heldRows, @Nullable Overlap overlap) {
         for (RecoveredSpool spool : openSpools.values()) {
-            Batch rows = spool.takeHeldRows(stream).slice(findSentBoundary(stream), Timestamps.END);
+            Batch rows = spool.selectUnsentRows(stream, spool.takeHeldRows(stream), findSentBoundary(stream));
             Overlap known = spool.cursor != null && spool.cursor.overlap() != null ? spool.cursor.overlap() : overlap;
             Batch newRows = rows.slice(point.boundary(), Timestamps.END);
             heldRows.addRecoveredRows(spool.inputState, known, newRows, point.boundary());
@@ -360,7 +360,6 @@ final class SpoolRecovery implements AutoCloseable {
         CompletableFuture<Void> _ = progress.addSegment(0, Timestamps.BEGINNING, spool.completion);
     }
 
-    /** A held row before the boundary of its stream is in a segment or a file. */
     private void recoverHeldRows(RecoveredSpool spool) {
         SourceJournal.Recovery recovery = spool.source.getRecovery();
         Map<String, Batch> heldRows = spool.heldRows;
@@ -368,7 +367,7 @@ final class SpoolRecovery implements AutoCloseable {
                 target.getTable().streamColumn() >= 0
                         ? target.groupByStream(recovery.heldRows())
                         : Map.of(listStreams(spool.directory).getFirst(), recovery.heldRows()));
-        heldRows.replaceAll((stream, rows) -> rows.slice(findSentBoundary(stream), Timestamps.END));
+        heldRows.replaceAll((stream, rows) -> spool.selectUnsentRows(stream, rows, findSentBoundary(stream)));
         heldRows.values().removeIf(Batch::isEmpty);
         if (spool.inputState.validity() == RunDirectory.Validity.INVALID) {
             progress.storeRejectedRows(

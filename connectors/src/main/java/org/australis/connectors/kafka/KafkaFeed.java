@@ -411,6 +411,7 @@ final class KafkaFeed implements RowFeed {
             consumer.setPaused(partition, reader.hasEnded() || isFarAhead(reader) || reader.awaitsClockBoundary());
         });
         ConsumerRecords<byte[], byte[]> records = consumer.pollRecords(timeoutNanos);
+        consumer.verifyRecords(this::listLastRecords);
         readers.forEach((partition, reader) -> reader.requireNoReplacedRecord(records.records(partition)));
         if (cleanupPolicy == CleanupPolicy.HIDDEN) {
             try {
@@ -473,6 +474,14 @@ final class KafkaFeed implements RowFeed {
         } catch (InterruptedException exception) {
             throw new CompletionException(exception);
         }
+    }
+
+    private Map<TopicPartition, RecordFingerprint> listLastRecords() {
+        Map<TopicPartition, RecordFingerprint> records = new HashMap<>();
+        readers.forEach((partition, reader) -> Optional.ofNullable(reader.cursor.getFetchEnd())
+                .map(PartitionCheckpoint.LogEnd::lastRecord)
+                .ifPresent(last -> records.put(partition, last)));
+        return records;
     }
 
     private boolean isFarAhead(PartitionReader reader) {

@@ -46,7 +46,7 @@ public record KafkaInput(
     private DisorderFilter createFilter(TableDefinition table, InputLayout layout, ChunkFilter chunkFilter) {
         DisorderFilter filter = boundaries.createFilter(table, layout, chunkFilter);
         if (boundaries.maxLagNanos() != null && boundaries.maxDisorderNanos() == null) {
-            filter.deferRows();
+            filter.deferRows(OutageTracker.MAX_RECONNECT_NANOS);
         }
         return filter;
     }

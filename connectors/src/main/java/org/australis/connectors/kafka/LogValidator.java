@@ -48,6 +48,14 @@ final class LogValidator implements AutoCloseable {
                 .min();
     }
 
+    /** Returns false if the record {@code last} is replaced or cut off. */
+    boolean hasRecord(TopicPartition partition, RecordFingerprint last) {
+        long firstOffset = Objects.requireNonNull(
+                epochConsumer.beginningOffsets(List.of(partition)).get(partition));
+        return last.offset() < firstOffset
+                || findReplacement(partition, last, last.offset()).isEmpty();
+    }
+
     @Override
     public void close() {
         try (KafkaConsumer<byte[], byte[]> _ = recordConsumer) {

@@ -8,7 +8,7 @@ import org.australis.core.time.Timestamps;
  */
 final class OutageTracker {
     /** The default of {@code delivery.timeout.ms}. A Java producer that is disconnected for longer fails its records itself. */
-    private static final long MAX_RECONNECT_NANOS = 120 * Timestamps.SECOND;
+    static final long MAX_RECONNECT_NANOS = 120 * Timestamps.SECOND;
 
     private final long maxLagNanos;
     private long answerNanos;

@@ -10,12 +10,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -23,6 +25,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /** A consumer that is assigned all partitions of one topic. It joins no group, so blocking causes no rebalance. */
 final class TopicConsumer implements AutoCloseable {
@@ -31,10 +34,18 @@ final class TopicConsumer implements AutoCloseable {
 
     private final KafkaInput input;
     private final KafkaConsumer<byte[], byte[]> consumer;
+    /** Counts the connections that the consumer has ever opened. */
+    private final Metric connectionCount;
+
+    private @Nullable Object verifiedConnectionCount;
 
     TopicConsumer(KafkaInput input) {
         this.input = input;
         consumer = input.settings().createConsumer(input.group());
+        connectionCount = consumer.metrics().values().stream()
+                .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
+                .findFirst()
+                .orElseThrow();
     }
 
     int fetchPartitionCount() {
@@ -145,6 +156,27 @@ final class TopicConsumer implements AutoCloseable {
             return consumer.poll(Duration.ofMillis(Math.ceilDiv(timeoutNanos, Timestamps.MILLISECOND)));
         } catch (OffsetOutOfRangeException exception) {
             throw createLossError(exception);
+        }
+    }
+
+    /**
+     * Throws if a broker has lost one of {@code lastRecords}. Call it after each poll, before its records count. A broker that is restored
+     * from a copy keeps its leader epoch, so only a new connection shows that it may have changed. It waits while Kafka does not answer.
+     */
+    void verifyRecords(Supplier<Map<TopicPartition, RecordFingerprint>> lastRecords) {
+        Object count = connectionCount.metricValue();
+        while (!count.equals(verifiedConnectionCount)) {
+            try (LogValidator validator = new LogValidator(input.settings())) {
+                lastRecords.get().forEach((partition, last) -> {
+                    if (!validator.hasRecord(partition, last)) {
+                        throw new AustralisException(
+                                AustralisException.Code.NOT_FOUND, describeLoss(Map.of(partition, last.offset())));
+                    }
+                });
+                verifiedConnectionCount = count;
+            } catch (TimeoutException | OffsetOutOfRangeException exception) {
+                input.messages().accept("cannot verify the fetched records: " + exception.getMessage() + "; retrying");
+            }
         }
     }
 

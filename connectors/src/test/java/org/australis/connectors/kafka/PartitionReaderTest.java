@@ -41,6 +41,7 @@ import org.australis.sql.statement.StatementParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts a partition from its checkpoints, with other fetch sizes each time. */
 class PartitionReaderTest {
@@ -76,6 +77,17 @@ class PartitionReaderTest {
                 IntStream.range(100, 300).toArray(), new PartitionLosses(List.of(50 * BACKLOG_OFFSET_STEP), 0));
         assertThat(boundaries.subList(0, 50)).allMatch(boundary -> boundary < 0);
         assertThat(boundaries.get(60)).isEqualTo(160);
+    }
+
+    @Test
+    void theGapOfDeletedRecordsCoversAnotherProducersBacklog() {
+        assertThat(findGapEndSecond(100)).isGreaterThan(100 + 120);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N2981", withExceptions = AssertionError.class)
+    void theGapOfDeletedRecordsCoversABacklogOfOverTwoMinutes() {
+        assertThat(findGapEndSecond(100)).isGreaterThan(100 + 600);
     }
 
     @Test
@@ -227,7 +239,7 @@ class PartitionReaderTest {
         DisorderFilter filter = new BoundaryOptions(Duration.ofSeconds(10).toNanos(), null, 1)
                 .createFilter(TABLE, LAYOUT, chunk -> chunk);
         if (defersRows) {
-            filter.deferRows();
+            filter.deferRows(OutageTracker.MAX_RECONNECT_NANOS);
         }
         PartitionCursor cursor = new PartitionCursor(filter, start);
         PartitionReader reader = createReader(cursor, chunks);
@@ -268,7 +280,7 @@ class PartitionReaderTest {
     private static List<Long> readBacklog(int[] seconds, PartitionLosses losses) {
         DisorderFilter filter =
                 new BoundaryOptions(null, Timestamps.SECOND, 1).createFilter(TABLE, LAYOUT, chunk -> chunk);
-        filter.deferRows();
+        filter.deferRows(OutageTracker.MAX_RECONNECT_NANOS);
         PartitionCursor cursor =
                 new PartitionCursor(filter, PartitionCheckpoint.createAt(0).withLosses(losses));
         Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
@@ -293,6 +305,16 @@ class PartitionReaderTest {
             }
         }
         return boundaries;
+    }
+
+    /** Returns where the gap ends if the first remaining row has {@code second}. */
+    private static long findGapEndSecond(long second) {
+        DisorderFilter filter =
+                new BoundaryOptions(null, Timestamps.SECOND, 1).createFilter(TABLE, LAYOUT, chunk -> chunk);
+        filter.deferRows(OutageTracker.MAX_RECONNECT_NANOS);
+        PartitionCursor cursor = new PartitionCursor(filter, PartitionCheckpoint.createAt(0));
+        List<Long> _ = listBoundaries(cursor, new long[][] {{second, second}}, false);
+        return cursor.getCompleteFrom() / Timestamps.SECOND;
     }
 
     private static ConsumerRecord<byte[], byte[]> createRecord(long offset, long second, String text, int leaderEpoch) {
