@@ -378,6 +378,33 @@ class KafkaLossTest extends SingleNodeFixture {
         }
     }
 
+    /** The group's offsets precede the gap again, as after a kill. */
+    @Test
+    void theRowsOfAGapThatIsAbandonedBeforeTheirReplayStayInOneFile() throws Exception {
+        String name = "replayed_gap";
+        createTableAndTopic(name, 1);
+        Object[] command = createCommand(name, "--exit-at-end");
+        sendValues(name, formatJson(1, 1));
+        runCommand(command).assertSuccess();
+        sendValues(name, formatJson(3, 1), formatJson(5, 1), formatJson(8, 1));
+        try (Admin admin = broker.createAdmin()) {
+            Map<TopicPartition, OffsetAndMetadata> offsets = admin.listConsumerGroupOffsets(name)
+                    .partitionsToOffsetAndMetadata()
+                    .get();
+            admin.deleteRecords(Map.of(new TopicPartition(name, 0), RecordsToDelete.beforeOffset(2)))
+                    .all()
+                    .get();
+            runCommand(command).assertFailure("not known to cover");
+            admin.alterConsumerGroupOffsets(name, offsets).all().get();
+        }
+        runCommand("sql", "-e", "ALTER STREAM '1' INTO " + name + " ABANDON HOLES")
+                .assertSuccess();
+
+        assertThat(runCommand(command).errors()).contains(name + ".gap.");
+
+        assertThat(directory.resolve("spool/" + name + ".abandoned.jsonl")).doesNotExist();
+    }
+
     /** The operator answers the refusal by granting the operation and changing the policy at once. */
     @Test
     void aCompactionThatWasRefusedWithoutItsPolicyLeavesAGap() throws Exception {

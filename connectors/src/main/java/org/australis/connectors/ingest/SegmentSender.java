@@ -17,6 +17,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.source.Hole;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the steps of a {@link SegmentCutter}, stores the rows that they omit, and applies {@code --on-gap}. */
 final class SegmentSender {
@@ -146,20 +147,43 @@ final class SegmentSender {
         rowsById.forEach((id, indexes) -> progress.storeGapRows(SegmentCutter.selectRows(rows, indexes), id));
     }
 
-    /** A restarted topic repeats the rows of a gap that its offsets have not passed. Other input may be among the files that fill it. */
     private String selectGapId(StreamCursor cursor, long time) {
-        String stream = cursor.stream.name();
+        String earlierId = findEarlierGapId(cursor, time);
+        return earlierId != null ? earlierId : gapFiles.selectId(cursor.stream.name(), continuity.getInputId());
+    }
+
+    /** A restarted topic repeats the rows of a gap that its offsets have not passed. Other input may be among the files that fill it. */
+    private @Nullable String findEarlierGapId(StreamCursor cursor, long time) {
         Span hole = options.mode() == IngestOptions.Mode.TOPIC ? cursor.findEarlierHole(time) : null;
-        String earlierId = hole == null ? null : gapFiles.findEarlierId(stream, hole.from());
-        return earlierId != null ? earlierId : gapFiles.selectId(stream, continuity.getInputId());
+        return hole == null ? null : gapFiles.findEarlierId(cursor.stream.name(), hole.from());
+    }
+
+    /** The file of a gap that has been abandoned since an earlier run already has its rows. */
+    private void storeAbandonedRows(Batch rows) {
+        IntArrayList gapIndexes = new IntArrayList();
+        IntArrayList otherIndexes = new IntArrayList();
+        for (int row = 0; row < rows.rowCount(); row++) {
+            StreamCursor cursor = Objects.requireNonNull(cutter.findCursor(rows, row));
+            (findEarlierGapId(cursor, rows.times()[row]) != null ? gapIndexes : otherIndexes).add(row);
+        }
+        if (!gapIndexes.isEmpty()) {
+            storeGapRows(SegmentCutter.selectRows(rows, gapIndexes));
+        }
+        progress.storeAbandonedRows(SegmentCutter.selectRows(rows, otherIndexes));
     }
 
     private void storeOmittedRows(Omission omission, Batch rows) {
         hasOmittedSpan |= omission == Omission.IN_GAP;
-        switch (omission == Omission.IN_GAP && abandonsGaps ? Omission.ABANDONED : omission) {
+        switch (omission) {
             case UNCOMPARED -> progress.storeRejectedRows(rows, "another input has committed the span of rows");
-            case ABANDONED -> progress.storeAbandonedRows(rows);
-            case IN_GAP -> storeGapRows(rows);
+            case ABANDONED -> storeAbandonedRows(rows);
+            case IN_GAP -> {
+                if (abandonsGaps) {
+                    progress.storeAbandonedRows(rows);
+                } else {
+                    storeGapRows(rows);
+                }
+            }
         }
     }
 

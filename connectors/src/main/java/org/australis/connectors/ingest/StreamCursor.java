@@ -3,6 +3,7 @@ package org.australis.connectors.ingest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
@@ -116,12 +117,16 @@ final class StreamCursor {
                 .toList();
     }
 
-    /** Returns the one of {@link #listMissingSpans} that has {@code time}, or null. */
+    /** Returns the one of {@link #listMissingSpans} that has {@code time}, or the abandoned span in which this machine has passed it, or null. */
     @Nullable
     Span findEarlierHole(long time) {
         return time >= resumePoint.boundary()
                 ? null
-                : listMissingSpans().stream()
+                : Stream.concat(
+                                listMissingSpans().stream(),
+                                resumePoint.abandonedSpans().toList().stream()
+                                        .filter(_ ->
+                                                time < resumePoint.history().boundary()))
                         .filter(span -> span.from() <= time && time < span.to())
                         .findFirst()
                         .orElse(null);
