@@ -7,8 +7,12 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -31,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code ingest --topic} declares no span complete whose records Kafka has lost, or whose producers may still have them. */
 @Timeout(300)
@@ -359,6 +364,18 @@ class KafkaLossTest extends SingleNodeFixture {
         assertThat(readRecordUntil("shared", 5)).isEqualTo("1,11,0 1,11,4");
     }
 
+    @Test
+    void theGapOfARestoreNeedsNoLaterTimestamps() throws Throwable {
+        assertRestoreAfterFutureTimestampLeavesGap("ahead_regrown", 6);
+    }
+
+    /** The log's end then looks like that of an exact truncation. */
+    @Test
+    @ExpectedToFail(value = "N2983", withExceptions = AssertionError.class)
+    void theGapOfARestoreNeedsNoLaterTimestampsInAShorterLog() throws Throwable {
+        assertRestoreAfterFutureTimestampLeavesGap("ahead_short", 2);
+    }
+
     /** The agent is stopped until the restored log has outgrown its position. */
     @Test
     void aRunningAgentNoticesARestoredBroker() throws Throwable {
@@ -458,6 +475,35 @@ class KafkaLossTest extends SingleNodeFixture {
                         .assertSuccess()
                         .errors())
                 .contains("Kafka has lost the records");
+    }
+
+    /** Four fetched rows of second 2 are lost, and {@code markerCount} markers from second 3 on replace them. */
+    private static void assertRestoreAfterFutureTimestampLeavesGap(String name, int markerCount) throws Throwable {
+        createTableAndTopic(name, 1);
+        Object[] command = createCommand(name, "--exit-at-end", "--marker=#end", "--on-gap=abandon");
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+            long timestamp = Instant.now().plus(Duration.ofMinutes(30)).toEpochMilli();
+            producer.send(new ProducerRecord<>(name, 0, timestamp, null, formatJson(0, 1)))
+                    .get();
+        }
+        sendValues(name, "#end " + formatTime(1));
+        runCommand(command).assertSuccess();
+        broker.restoreCopyAfter(() -> {
+            sendValues(name, Collections.nCopies(4, formatJson(2, 1)).toArray(String[]::new));
+            runCommand(command).assertSuccess();
+        });
+        sendValues(
+                name,
+                IntStream.range(0, markerCount)
+                        .mapToObj(index -> "#end " + formatTime(3 + index))
+                        .toArray(String[]::new));
+        runCommand(command).assertSuccess();
+        sendValues(name, "#end " + formatTime(10), "#end " + formatTime(11), "#end " + formatTime(12));
+
+        runCommand(command).assertSuccess();
+
+        assertThat(listStatuses(name).getFirst().abandonedSpans())
+                .anyMatch(span -> span.from() <= GapTest.createSpan(2, 3).from());
     }
 
     private static void waitForPolicyAccess(Admin admin, String topic, boolean isPermitted) throws Exception {

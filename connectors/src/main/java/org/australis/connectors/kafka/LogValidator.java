@@ -23,6 +23,9 @@ final class LogValidator implements AutoCloseable {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
     private static final long UNKNOWN_OFFSET = -1;
 
+    /** The first lost record had an offset from {@code minOffset} to {@code maxOffset}. */
+    record Divergence(long minOffset, long maxOffset) {}
+
     private final KafkaSettings settings;
     private final KafkaConsumer<byte[], byte[]> epochConsumer;
     private @Nullable KafkaConsumer<byte[], byte[]> recordConsumer;
@@ -32,8 +35,9 @@ final class LogValidator implements AutoCloseable {
         epochConsumer = settings.createConsumer(null);
     }
 
-    /** Returns the offset from which the log lacks the records that were fetched up to {@code end}, if there is one. The log begins at {@code firstOffset}, and the group resumes at {@code resumeOffset}. */
-    OptionalLong findDivergence(
+    /** Returns from where the log lacks the records that were fetched up to {@code end}, or null. The log begins at {@code firstOffset}, and the group resumes at {@code resumeOffset}. */
+    @Nullable
+    Divergence findDivergence(
             TopicPartition partition, PartitionCheckpoint.LogEnd end, long firstOffset, long resumeOffset) {
         RecordFingerprint last = end.lastRecord();
         OptionalLong replacedOffset = last == null || last.offset() < firstOffset
@@ -41,11 +45,17 @@ final class LogValidator implements AutoCloseable {
                 : findReplacement(partition, last, resumeOffset);
         OptionalLong epochEnd = findEpochDivergence(partition, end);
         if (replacedOffset.isPresent() && epochEnd.orElse(UNKNOWN_OFFSET) == UNKNOWN_OFFSET) {
-            return replacedOffset;
+            long offset = replacedOffset.getAsLong();
+            // Unless a later timestamp shows an earlier offset, the last record is only the latest possible one.
+            return new Divergence(
+                    last != null && offset == last.offset() ? Math.min(resumeOffset, offset) : offset, offset);
         }
         return LongStream.concat(replacedOffset.stream(), epochEnd.stream())
                 .map(offset -> Math.max(firstOffset, offset))
-                .min();
+                .sorted()
+                .mapToObj(offset -> new Divergence(offset, offset))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns false if the record {@code last} is replaced or cut off. */

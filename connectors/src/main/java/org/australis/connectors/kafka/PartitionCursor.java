@@ -211,7 +211,9 @@ final class PartitionCursor {
                         findArrivalTime(recordTimes.applyAsLong(recordOffset)), arrivals.findTime(recordOffset)),
                 rejections.andThen(rejection -> rejectedOffsets.add(rejection.line())));
         if (chunk.isLoss()) {
-            filter.endLoss();
+            if (offset >= losses.replacedEnd()) {
+                filter.endLoss();
+            }
             firstLossOffset = Math.min(firstLossOffset, offset);
             lastLossOffset = offset;
         }

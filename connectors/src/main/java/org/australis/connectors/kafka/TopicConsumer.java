@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -115,13 +114,19 @@ final class TopicConsumer implements AutoCloseable {
         }
         PartitionCheckpoint checkpoint = start;
         for (PartitionCheckpoint.LogEnd end : ends) {
-            OptionalLong offset = validator.findDivergence(partition, end, firstOffset, resumeOffset);
-            if (offset.isPresent()) {
-                input.messages()
-                        .accept("Kafka has lost the records of " + partition + " from offset " + offset.getAsLong()
-                                + " to " + end.offset());
+            LogValidator.Divergence loss = validator.findDivergence(partition, end, firstOffset, resumeOffset);
+            if (loss == null) {
+                checkpoint = checkpoint.withFetchEnd(end);
+                continue;
             }
-            checkpoint = offset.isPresent() ? checkpoint.truncateAt(offset.getAsLong()) : checkpoint.withFetchEnd(end);
+            input.messages()
+                    .accept("Kafka has lost the records of " + partition + " from offset " + loss.minOffset() + " to "
+                            + end.offset());
+            checkpoint = checkpoint.truncateAt(loss.maxOffset());
+            if (loss.minOffset() < loss.maxOffset()) {
+                checkpoint = checkpoint.withLosses(
+                        checkpoint.losses().addUncertainTruncation(loss.minOffset(), loss.maxOffset()));
+            }
         }
         Optional<Integer> epoch =
                 Optional.ofNullable(checkpoint.fetchEnd()).map(PartitionCheckpoint.LogEnd::leaderEpoch);

@@ -29,11 +29,11 @@ class PartitionCheckpointTest {
     @Test
     void theLossesAfterDeletedRecordsAreKept() {
         PartitionCheckpoint checkpoint = PartitionCheckpoint.createAt(2)
-                .withLosses(new PartitionLosses(List.of(4L, 9L), PartitionLosses.UNKNOWN_END));
+                .withLosses(new PartitionLosses(List.of(4L, 9L), PartitionLosses.UNKNOWN_END, 0));
 
         assertThat(PartitionCheckpoint.decodeOffset(checkpoint.encodeOffset(Uuid.ONE_UUID))
                         .skipTo(5)
                         .losses())
-                .isEqualTo(new PartitionLosses(List.of(9L), PartitionLosses.UNKNOWN_END));
+                .isEqualTo(new PartitionLosses(List.of(9L), PartitionLosses.UNKNOWN_END, 0));
     }
 }

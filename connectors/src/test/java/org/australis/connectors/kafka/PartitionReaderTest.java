@@ -74,7 +74,7 @@ class PartitionReaderTest {
     @Test
     void aLongBacklogAdvancesNoBoundaryBeforeALoss() {
         List<Long> boundaries = readBacklog(
-                IntStream.range(100, 300).toArray(), new PartitionLosses(List.of(50 * BACKLOG_OFFSET_STEP), 0));
+                IntStream.range(100, 300).toArray(), new PartitionLosses(List.of(50 * BACKLOG_OFFSET_STEP), 0, 0));
         assertThat(boundaries.subList(0, 50)).allMatch(boundary -> boundary < 0);
         assertThat(boundaries.get(60)).isEqualTo(160);
     }
