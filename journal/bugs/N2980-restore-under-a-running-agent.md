@@ -8,6 +8,6 @@ Found by the tester of the agent's fixes, a model, on real processes. It skipped
 
 **Fix.** It is also compared after each poll during which the consumer has opened a connection, before the records of that poll count. A difference fails the command, and the next run leaves a gap.
 
-**Costs.** One fetch per partition after each new connection, during which nothing is read.
+**Costs.** One fetch per partition after each new connection, during which nothing is read. Its consumer lasts for the whole run, since a new one would need a broker of `bootstrap.servers`.
 
 **Tests.** `KafkaLossTest.aRunningAgentNoticesARestoredBroker`.

@@ -3,6 +3,7 @@ package org.australis.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.cli.SpooledRowsTest.startFollowing;
 
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -58,6 +59,36 @@ class RotationTest extends SingleNodeFixture {
                         GapTest.createSpan(2, 6).from(),
                         GapTest.createSpan(2, 6).to() + 1));
         assertThat(directory.resolve("spool/unsynced.rejected.jsonl")).content().hasLineCount(1);
+    }
+
+    /** The new span is shared, and the stream of the first row repeats its rows exactly. */
+    @Test
+    void aFileThatContradictsItsSecondStreamExtendsNone() throws Exception {
+        createTable("second", 1, 2);
+        runCommand("ingest", "second", writeFile("0,2,1", "1,1,10", "2,1,20")).assertSuccess();
+        Path file = writeFile("0,2,1", "1,1,10", "4,1,40", "9,1,90");
+        runCommand("ingest", "second", file, "--follow").assertFailure("already committed");
+        assertThat(listStatuses("second"))
+                .allMatch(status ->
+                        status.findLastBoundary() < GapTest.createSpan(3, 4).from());
+    }
+
+    /** Without its stored cursor, the state is that of a run that was killed just after the conflict. */
+    @Test
+    void aFileIsReadAgainAfterAKillAtItsConflict() throws Exception {
+        createTable("interrupted", 1);
+        runCommand("ingest", "interrupted", writeFile("1,1,10", "2,1,20")).assertSuccess();
+        Path file = writeFile("1,1,10", "4,1,40", "9,1,90");
+        runCommand("ingest", "interrupted", file, "--follow").assertFailure("already committed");
+        try (DirectoryStream<Path> cursors =
+                Files.newDirectoryStream(directory.resolve("boundaries"), "interrupted.*.cursor-*")) {
+            cursors.forEach(Directories::deleteRecursively);
+        }
+        try (CommandProcess agent = startCommand("ingest", "interrupted", file, "--follow")) {
+            assertThat(agent.waitForOutput("already committed|boundary \\S+00:08Z")
+                            .group())
+                    .isEqualTo("already committed");
+        }
     }
 
     @Test

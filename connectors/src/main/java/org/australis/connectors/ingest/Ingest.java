@@ -114,7 +114,9 @@ public final class Ingest implements Closeable {
                     && !getContext().target().hasRetried()) {
                 file.forgetEarlierWrites();
             }
-            if (cursor == null || !file.tryResume(cursor.state())) {
+            if (cursor != null && hasContradictedRecord(cursor)) {
+                cursor = beginFile(file, key, cursor, cursor.followsGap());
+            } else if (cursor == null || !file.tryResume(cursor.state())) {
                 cursor = beginFile(file, key, cursor, cursor != null);
             }
             IngestOptions runOptions = options;
@@ -142,6 +144,14 @@ public final class Ingest implements Closeable {
                 context.locks().close();
             }
         }
+    }
+
+    /** The rows before such a cursor are rejected. Its run has ended before it could store that of {@link #restartFile}. */
+    private boolean hasContradictedRecord(InputCursor cursor) {
+        return getContext().registry().listDirectories().stream()
+                .map(RunDirectory::readInputState)
+                .anyMatch(input -> input.validity() == RunDirectory.Validity.INVALID
+                        && cursor.inputId().equals(input.inputId()));
     }
 
     /** Stores and returns the cursor of a new input at the start of the current file. */

@@ -49,7 +49,10 @@ final class RecoveredSpool {
     /** Returns those of a stream's held {@code rows} that are in no segment or file. The runs of this machine have passed it to {@code sentBoundary}. */
     Batch selectUnsentRows(String stream, Batch rows, long sentBoundary) {
         long segmentsEnd = source.getRecovery().boundaries().getOrDefault(stream, Timestamps.BEGINNING);
-        long startBoundary = startBoundaries.getOrDefault(stream, Timestamps.BEGINNING);
+        // Once a comparison has begun, its outcome decides, and a file that contradicts the record is read again.
+        boolean isCompared = cursor != null && cursor.overlap() != null;
+        long startBoundary =
+                isCompared ? Timestamps.BEGINNING : startBoundaries.getOrDefault(stream, Timestamps.BEGINNING);
         long[] times = rows.times();
         return SegmentCutter.selectRows(
                 rows,

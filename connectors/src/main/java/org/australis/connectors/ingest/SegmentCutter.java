@@ -190,7 +190,9 @@ final class SegmentCutter {
         }
         Map<Omission, Batch> omittedRows = new EnumMap<>(Omission.class);
         omittedIndexes.forEach((omission, indexes) -> omittedRows.put(omission, selectRows(rows, indexes)));
+        // The repeated span of each stream must precede a new one that several share.
         List<Segment> segments = groups.values().stream()
+                .sorted(Comparator.comparingLong(group -> group.span().from()))
                 .map(group -> createSegment(group, hasOneSegment ? rows : selectRows(rows, group.rows())))
                 .filter(segment -> !segment.isSkipped() || !segment.rows().isEmpty())
                 .toList();

@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -58,19 +60,28 @@ final class LogValidator implements AutoCloseable {
                 .orElse(null);
     }
 
+    /** Learns the brokers of {@code topic}, so that {@link #hasRecord} does not depend on those of {@code bootstrap.servers}. */
+    void discoverBrokers(String topic) {
+        List<TopicPartition> _ = TopicConsumer.listPartitions(openRecordConsumer(), topic);
+    }
+
     /** Returns false if the record {@code last} is replaced or cut off. */
     boolean hasRecord(TopicPartition partition, RecordFingerprint last) {
         long firstOffset = Objects.requireNonNull(
-                epochConsumer.beginningOffsets(List.of(partition)).get(partition));
+                openRecordConsumer().beginningOffsets(List.of(partition)).get(partition));
         return last.offset() < firstOffset
                 || findReplacement(partition, last, last.offset()).isEmpty();
     }
 
     @Override
     public void close() {
-        try (KafkaConsumer<byte[], byte[]> _ = recordConsumer) {
-            epochConsumer.close();
-        }
+        Stream.concat(Stream.of(epochConsumer), Stream.ofNullable(recordConsumer))
+                .forEach(consumer -> consumer.close(CloseOptions.timeout(TopicProbe.TIMEOUT)));
+    }
+
+    private KafkaConsumer<byte[], byte[]> openRecordConsumer() {
+        recordConsumer = recordConsumer == null ? settings.createUncommittedConsumer() : recordConsumer;
+        return recordConsumer;
     }
 
     /** The result is {@link #UNKNOWN_OFFSET} if the broker has never had the epoch of {@code end}. */
@@ -90,9 +101,9 @@ final class LogValidator implements AutoCloseable {
 
     /** If the record {@code last} is replaced or cut off, returns the first offset from {@code resumeOffset} on whose record is provably another. */
     private OptionalLong findReplacement(TopicPartition partition, RecordFingerprint last, long resumeOffset) {
-        KafkaConsumer<byte[], byte[]> consumer =
-                recordConsumer == null ? settings.createUncommittedConsumer() : recordConsumer;
-        recordConsumer = consumer;
+        KafkaConsumer<byte[], byte[]> consumer = openRecordConsumer();
+        // This drops the records that an earlier call has prefetched.
+        consumer.unsubscribe();
         consumer.assign(List.of(partition));
         long endOffset =
                 Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));

@@ -36,11 +36,13 @@ final class TopicConsumer implements AutoCloseable {
     /** Counts the connections that the consumer has ever opened. */
     private final Metric connectionCount;
 
+    private final LogValidator verifier;
     private @Nullable Object verifiedConnectionCount;
 
     TopicConsumer(KafkaInput input) {
         this.input = input;
         consumer = input.settings().createConsumer(input.group());
+        verifier = new LogValidator(input.settings());
         connectionCount = consumer.metrics().values().stream()
                 .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
                 .findFirst()
@@ -84,6 +86,7 @@ final class TopicConsumer implements AutoCloseable {
                             ? PartitionCheckpoint.createAt(firstOffset)
                             : PartitionCheckpoint.decodeOffset(committed));
         });
+        verifier.discoverBrokers(input.topic());
         consumer.assign(partitions);
         checkpoints.forEach(
                 (partition, start) -> consumer.seek(partition, start.position().offset()));
@@ -171,9 +174,9 @@ final class TopicConsumer implements AutoCloseable {
     void verifyRecords(Supplier<Map<TopicPartition, RecordFingerprint>> lastRecords) {
         Object count = connectionCount.metricValue();
         while (!count.equals(verifiedConnectionCount)) {
-            try (LogValidator validator = new LogValidator(input.settings())) {
+            try {
                 lastRecords.get().forEach((partition, last) -> {
-                    if (!validator.hasRecord(partition, last)) {
+                    if (!verifier.hasRecord(partition, last)) {
                         throw new AustralisException(
                                 AustralisException.Code.NOT_FOUND, describeLoss(Map.of(partition, last.offset())));
                     }
@@ -223,7 +226,9 @@ final class TopicConsumer implements AutoCloseable {
 
     @Override
     public void close() {
-        consumer.close(CloseOptions.timeout(TopicProbe.TIMEOUT));
+        try (verifier) {
+            consumer.close(CloseOptions.timeout(TopicProbe.TIMEOUT));
+        }
     }
 
     private static AustralisException createLossError(OffsetOutOfRangeException cause) {
