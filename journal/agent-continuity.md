@@ -101,7 +101,15 @@ Random steps rarely form the sequences that the testers used, so a seed can add 
 | 6bebcbb2 | 160 | Four of [N2601](bugs/N2601-empty-input-passes-gap-of-other-stream.md). Two topics timed out with 15 test processes on 4 cores, and were not diagnosed further. |
 | After N2688 | 78, of a planned 200 | One of [N2602](bugs/N2602-capture-stays-unparsed.md) |
 
-Between them, 7 of 24 seeds timed out under the same overload, all with a topic. The first runs of the incidents found [N2600](bugs/N2600-intact-partition-contradicts-record.md).
+The two timeouts were seeds 9049 and 9127, in which each restart of the broker took up to 39 s. Between them, 7 of 24 seeds timed out under the same overload, all with a topic. Their logs were not kept.
+
+| Later code | Seeds | Failures |
+|---|---|---|
+| With the fixes of U2 to N2825 | 120, from 50000, 50100 and 51000 | None |
+| With N2827 | 131, from 52000, 52048, 52100 and 52140 | [N2867](bugs/N2867-early-rows-after-a-break.md), and two of [N2868](bugs/N2868-gap-rows-in-two-files.md) |
+| With N2868 | 82, from 53000, 53040, 53080, 53200 and 53240 | An agent of seed 53244 ended with SIGHUP. In seed 53206, the TLS sender's 16 MiB took 6 s on overloaded cores, so its queued rows were late or never sent; whether the agent or the sender was slow is not established. |
+
+No series of 200 has run on the code after N2985. The first runs of the incidents found [N2600](bugs/N2600-intact-partition-contradicts-record.md).
 
 The tests of N2420 to N2422, N2424 to N2429, N2431, N2364 and N2365 fail without their fixes. That of N2423 did so in one of two runs, so its trigger depends on timing. N2430 has no test.
 
