@@ -1,10 +1,10 @@
 package org.australis.catalog;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.australis.core.wire.WireReader;
@@ -19,6 +19,7 @@ public final class CatalogState implements CatalogSnapshot {
     private final long lastDeleteVersion;
     private final NavigableMap<String, CatalogEntry> entriesByKey;
     private final HashChain hashes;
+    private @Nullable Map<CatalogKind<?>, CatalogState> statesByOmittedKind;
 
     private CatalogState(
             long version, long lastDeleteVersion, NavigableMap<String, CatalogEntry> entriesByKey, HashChain hashes) {
@@ -53,12 +54,27 @@ public final class CatalogState implements CatalogSnapshot {
 
     @Override
     public CatalogSnapshot retainEntries(CatalogKind<?> kind, Collection<String> names) {
-        Set<String> retainedKeys = names.stream().map(kind::toKey).collect(Collectors.toSet());
-        if (retainedKeys.containsAll(selectEntries(entriesByKey, kind).keySet())) {
-            return this;
+        Map<String, CatalogEntry> entriesOfKind = selectEntries(entriesByKey, kind);
+        NavigableMap<String, CatalogEntry> retained = new TreeMap<>();
+        names.forEach(name -> retained.compute(kind.toKey(name), (key, _) -> entriesByKey.get(key)));
+        return retained.size() == entriesOfKind.size()
+                ? this
+                : new PartialSnapshot(omitKind(kind), kind, withEntries(retained));
+    }
+
+    /** All partial snapshots of this state share the result. */
+    private synchronized CatalogState omitKind(CatalogKind<?> kind) {
+        if (statesByOmittedKind == null) {
+            statesByOmittedKind = new HashMap<>();
         }
-        NavigableMap<String, CatalogEntry> entries = new TreeMap<>(entriesByKey);
-        selectEntries(entries, kind).keySet().retainAll(retainedKeys);
+        return statesByOmittedKind.computeIfAbsent(kind, _ -> {
+            NavigableMap<String, CatalogEntry> entries = new TreeMap<>(entriesByKey);
+            selectEntries(entries, kind).clear();
+            return withEntries(entries);
+        });
+    }
+
+    private CatalogState withEntries(NavigableMap<String, CatalogEntry> entries) {
         return new CatalogState(version, lastDeleteVersion, entries, HashChain.EMPTY);
     }
 

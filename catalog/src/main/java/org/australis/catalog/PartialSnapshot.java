@@ -1,0 +1,38 @@
+package org.australis.catalog;
+
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Has the entries of {@code partialKind} from {@code retained}, and all others from {@code shared}. */
+record PartialSnapshot(CatalogSnapshot shared, CatalogKind<?> partialKind, CatalogSnapshot retained)
+        implements CatalogSnapshot {
+    @Override
+    public long getVersion() {
+        return shared.getVersion();
+    }
+
+    @Override
+    public <T> @Nullable T find(CatalogKind<T> kind, String name) {
+        return selectSource(kind).find(kind, name);
+    }
+
+    @Override
+    public <T> List<T> list(CatalogKind<T> kind) {
+        return selectSource(kind).list(kind);
+    }
+
+    @Override
+    public long getEntryVersion(CatalogKind<?> kind, String name) {
+        return selectSource(kind).getEntryVersion(kind, name);
+    }
+
+    @Override
+    public CatalogSnapshot retainEntries(CatalogKind<?> kind, Collection<String> names) {
+        return new PartialSnapshot(shared.retainEntries(kind, names), partialKind, retained.retainEntries(kind, names));
+    }
+
+    private CatalogSnapshot selectSource(CatalogKind<?> kind) {
+        return kind.equals(partialKind) ? retained : shared;
+    }
+}
