@@ -2,10 +2,12 @@ package org.australis.simulation.random;
 
 import static org.australis.simulation.ExpectedViolations.restrictFailure;
 
+import java.util.List;
 import org.australis.simulation.invariant.Violation.Severity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds of the soak that have shown bugs in the status. */
 class WrongStatusSimulationTest {
@@ -33,6 +35,19 @@ class WrongStatusSimulationTest {
     @Test
     void queryWhoseReplicaCrashesWhileItsSourceIsSilentIsStalled() {
         verifySeed(94001230, Severity.WRONG_STATUS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N2902", withExceptions = AssertionError.class)
+    void subscriberThatIsCutOffBeforeItsFirstOutputIsNotStable() {
+        List<FaultKind> splits = List.of(
+                FaultKind.PARTIAL_SPLIT,
+                FaultKind.ONE_WAY_SPLIT,
+                FaultKind.BRIDGED_SPLIT,
+                FaultKind.NODE_PARTIAL_SPLIT,
+                FaultKind.FLAPPING,
+                FaultKind.REGION_SPLIT);
+        restrictFailure(Severity.FALSE_STABLE, () -> new RandomSimulation(97120044, splits, true).run());
     }
 
     private static void verifySeed(long seed, Severity expectedSeverity) {
