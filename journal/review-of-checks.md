@@ -339,6 +339,20 @@ It ran the tests that it changed and eight planted bugs, but no overload seed an
 | `BufferMemoryTest.unreadRowsSpillUpToHalfTheSizeOfTheHeap` | The limit is four times as high: 882 KiB are spilled instead of at most 512. A head spills to direct memory now, so `VersionedTableDiskTest` has no such file to bound. |
 | `test_released_data.py` compares the confirmed alerts with the archive's input | One bright row is removed from the remaining input. |
 
+### Changes after 5215d498
+
+Testers who did not write them, all models, compared each changed test with its former version. The changes that are not listed are as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| `AgentRestartTest.aFileThatOverlapsItsPredecessorCanBeRepeated` no longer checked the outcome of the command | **Restored.** It permits success, or exactly the error of N861. |
+| `AgentHandoverTest.assertTakenLineLeavesGap` skips bad rows | **Weaker, not restored.** It no longer checks that the gap survives an agent that stops at the loss. |
+| `KafkaLossTest.theTimeWithoutAnAgentCountsAsAnOutage` replaces a test that killed the agent during an outage | **Weaker, not restored.** The former waited for a state file that no longer exists. No test on processes has that kill. |
+| N2602's test has `--from=boundary --on-overlap=continue` | It checks the record, which is stricter. **The original command is not tested.** |
+| The random replay of `PartitionReaderTest` | The same assertion. **It reaches no second read of a backlog.** |
+| N259's expected failure is replaced by `UncommittedRestartTest.repeatedInputGivesTentativeRowsWithoutAPrimary` | The former required an admission without a primary, which is unsafe. The latter checks the rows, with one stream and without a split. |
+| U7's expected failure moved from `ChunkVersionTest` to `RestoredEarlyLogTest` | The hard case remains an expected failure. |
+
 ### The checks that 322e186d had weakened or lacked
 
 | Id | Check | State |

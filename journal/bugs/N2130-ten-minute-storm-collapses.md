@@ -16,5 +16,16 @@ Status: the collapse did not recur. The late rows and the slow correction that r
 - **The late rows** were all of the six scattered `transient_alert` queries, at two result times 4.5 and 5 s after healing. They were at most 0.51 s late, and cross the WAN at each of eight stages.
   Event loops then waited for a core for about 60% of the time, and the heads computed 45% more rows than when healthy, for revisions. No single hop was identified.
 - **The correction** was [limited by the cores](../where-the-time-goes.md). Of about 1,000 core-seconds beyond the healthy rate, idle nodes that ran jobs took 370, and the nodes with an ingest partition 460.
-  Reading the logs for repeated work found [N2580](N2580-jobs-on-nodes-with-live-work.md), and 175 switches to a relay between healthy nodes, which suggested the cause of [N842](N842-lane-trees-in-an-overload.md). The storm has not run with those fixes.
+  Reading the logs for repeated work found [N2580](N2580-jobs-on-nodes-with-live-work.md), and 175 switches to a relay between healthy nodes, which suggested the cause of [N842](N842-lane-trees-in-an-overload.md).
 - **Test.** Those of the single fixes. No deterministic test shows the collapse itself, since the simulation has no garbage collector.
+
+## Later runs
+
+| Run | Late rows | Worst latency, s | Correction, s |
+|---|---|---|---|
+| 10 minutes at 5215d498, seed 814263 | 396 | 4.0 | 68.6 |
+| 60 s on 36 nodes at 372e2dc0, seeds 64540, 64630 and 64262 | 45, 0, 216 | 2.1, 2.0, 4.3 | 12.7, 15.5, 15.8 |
+| The same at 1f11ced5, which has the fix of N2925, seeds 82178, 82085 and 82217 | 0, 0, 0 | 2.7, 2.0, 2.0 | 16.9, 11.0, 11.8 |
+
+In the long run, 378 late rows were of `site_cluster`, due up to 26 s after healing, and 18 of `transient_alert`. Another cluster used four cores until 12 s after healing, so the run cannot be compared with the former one.
+The short runs did not alternate, and the earlier ones waited longer for their host. So they do not prove a gain.

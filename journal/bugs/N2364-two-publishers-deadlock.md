@@ -10,3 +10,5 @@ Status: open if the coordinator no longer knows that the transaction committed
 - **Rejected.** Copying the state as undecided would free the state topic. Two publishers that each hang in one output partition and need the other's would still wait.
 - **Test.** `PublishTimeoutTest.aRepairNeedsNeitherTheRunThatCommittedNorAReadableOutput`.
   `PublishTimeoutTest.twoPublishersRepairCommitsThatTheCoordinatorHasForgotten` is expected to fail.
+
+**Independent check.** A tester, a model, found that what remains is no impossibility. Before `initTransactions`, the coordinator also knows an abort; see [N2982](N2982-aborted-copy-blocks-repair.md).

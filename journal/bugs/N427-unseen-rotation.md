@@ -55,3 +55,6 @@ In pair 2, `/proc` also hides a writer whose position equals the other's if the 
 | The first N bytes have no row, and a writer closes the file between two writes or after a second writer's | A gap, unless the command has `--append-only`. |
 | The same, but both keep their descriptors, `/proc` shows them, and one does not append | A gap. `FollowedFileTest.aSecondWriterThatTruncatesTheSuccessorAndKeepsItOpenIsABreak`. |
 | No agent runs, and the stored position follows only bad rows or markers without a time, which a writer repeats after a truncation | A gap, unless the command has `--append-only`. `FollowedPreambleTest.aStoredPositionNeedsAnEarlierRowOrTime`. |
+
+**Independent check.** A tester, a model, confirms the four pairs for inotify and an unprivileged agent. File leases or fanotify could stall a writer's `open` and so decide pairs 2 and 3.
+They are not used: they need the file's ownership or a capability, and a stopped agent would block the writer.

@@ -30,3 +30,5 @@ So it must act alike, and a gap in history 1 is one at every restart, against th
 
 A longer S would make history 2 rarer, but not impossible. With one line feed, a program that reads a fixed number of bytes meets it with a chance of one in the length of a line.
 S is empty only while the pipe has had no terminator that the agent could keep: before the first line, when the input has extended no stream and so proves nothing, and between a loss and the next line.
+
+**Independent check.** A tester, a model, confirms the counterexample while no agent runs. A running agent could watch the pipe's access events, which is not built. A program that reads lines is missed too if the next line is blank.

@@ -31,3 +31,5 @@ For the same reason, a fragment after a close may be the start of another writer
 
 It also remains, at any speed, if the writers share one open descriptor, as in `while :; do producer; done > pipe` and in every anonymous pipe ([N2687](N2687-writers-share-a-descriptor.md)).
 The end of the first is then no close, so the bytes and the events equal those of one writer that writes `4` and later `41\n`.
+
+**Independent check.** A tester, a model, confirms the counterexample, and found no other case.

@@ -1,6 +1,6 @@
 # U2: After a Kafka outage, the boundary passed the producers' backlog
 
-Status: open only for a producer that reconnects after the wait
+Status: open
 
 Admitted by the manual since [N37](N37-clock-after-broker-restart.md), and listed by a review of the caveats, by a model.
 
@@ -69,3 +69,12 @@ B and C are broken only for the streams of a topic whose boundary comes from the
 |---|---|
 | Advance after 10 s, and fill the span of the outage later | That producer also has rows after R + 10 s. A source can send no row without declaring its span complete. |
 | Advance once every producer in `DescribeProducers` has written again | It lists only idempotent producers that have written before. The others would lose rows that they now keep. |
+
+## Independent check
+
+A tester, a model, confirms the counterexample for a producer that sends no byte during the wait. From reading, it does not cover these cases, and none is fixed:
+
+- A producer reconnects in time, but needs longer than the wait for its backlog.
+- A follower is cut off only from its leader, so the log's end is beyond the high watermark.
+- After an outage of under 10 s, the wait could be 10 s without a conflict of promises.
+- A group whose offsets were reset, lost or have expired counts as new, although the stream's boundary bounds the outage.

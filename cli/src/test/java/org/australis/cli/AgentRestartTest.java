@@ -62,7 +62,11 @@ class AgentRestartTest extends SingleNodeFixture {
 
     @Test
     void aFileThatOverlapsItsPredecessorCanBeRepeated() throws Exception {
-        repeatOverlappingFile("rotated");
+        CommandResult result = repeatOverlappingFile("rotated");
+        if (result.exitCode() != 0) {
+            // N861
+            result.assertFailure("all other input is sent, but the record may lack skipped rows");
+        }
         assertThat(readRecord("rotated")).isEqualTo("1,11,10 1,11,25 1,11,30 1,11,60");
     }
 
