@@ -346,7 +346,7 @@ Testers who did not write them, all models, compared each changed test with its 
 | Change | Verdict |
 |---|---|
 | `AgentRestartTest.aFileThatOverlapsItsPredecessorCanBeRepeated` no longer checked the outcome of the command | **Restored.** It permits success, or exactly the error of N861. |
-| `AgentHandoverTest.assertTakenLineLeavesGap` skips bad rows | **Weaker, not restored.** It no longer checks that the gap survives an agent that stops at the loss. |
+| `AgentHandoverTest.assertTakenLineLeavesGap` skips bad rows | **Restored** by `theGapOfTakenLinesSurvivesAnAgentThatStopsAtTheLoss`. |
 | `KafkaLossTest.theTimeWithoutAnAgentCountsAsAnOutage` replaces a test that killed the agent during an outage | **Weaker, not restored.** The former waited for a state file that no longer exists. No test on processes has that kill. |
 | N2602's test has `--from=boundary --on-overlap=continue` | It checks the record, which is stricter. **The original command is not tested.** |
 | The random replay of `PartitionReaderTest` | The same assertion. **It reaches no second read of a backlog.** |

@@ -261,6 +261,12 @@ class AgentHandoverTest extends SingleNodeFixture {
 
     @Test
     @Timeout(180)
+    void theGapOfTakenLinesSurvivesAnAgentThatStopsAtTheLoss() throws Exception {
+        assertTakenLineLeavesGap("taken_stopping", "read line; read line; \"$@\"", "\n");
+    }
+
+    @Test
+    @Timeout(180)
     void takenLinesThatEndWithCarriageReturnsLeaveAGap() throws Exception {
         assertTakenLineLeavesGap(
                 "taken_returns",
