@@ -29,3 +29,6 @@ Status: the collapse did not recur. The late rows and the slow correction that r
 
 In the long run, 378 late rows were of `site_cluster`, due up to 26 s after healing, and 18 of `transient_alert`. Another cluster used four cores until 12 s after healing, so the run cannot be compared with the former one.
 The short runs did not alternate, and the earlier ones waited longer for their host. So they do not prove a gain.
+
+With `--query-regions r01,r07`, three short storms at c65bcb69 had 8, 0 and 0 late rows, 10, 0 and 0 inexact ones, and corrections of 20 to 26 s. At 0589e9ef, seed 83647 had none, and 23.0 s.
+Two other runs exceeded a timeout of 260 s on a contended host, and left no output. So a fault of the product is not ruled out for them.
