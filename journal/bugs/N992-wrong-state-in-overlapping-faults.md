@@ -12,3 +12,5 @@ Status: open, narrowed
 | 94001230 | 4bbb672e | `correcting` 3 s after its only source fell silent, just after a replica crashed. It was [N2900](N2900-stall-ends-without-new-input.md), and passes now. |
 
 The first resembles [N2901](N2901-stalled-on-a-saturated-link.md), and the third N2900. Their schedules have changed, so neither could be confirmed. No current seed shows the second, so it has no test.
+
+At 0589e9ef, seed 98100036 is `correcting` 1.2 s after the last input became unreachable. It is not traced, and is the expected failure `WrongStatusSimulationTest.queryWithoutReachableInputIsStalledDuringOverlappingFaults`.

@@ -50,6 +50,12 @@ class WrongStatusSimulationTest {
         restrictFailure(Severity.FALSE_STABLE, () -> new RandomSimulation(97120044, splits, true).run());
     }
 
+    @Test
+    @ExpectedToFail(value = "N992", withExceptions = AssertionError.class)
+    void queryWithoutReachableInputIsStalledDuringOverlappingFaults() {
+        verifySeed(98100036, Severity.WRONG_STATUS);
+    }
+
     private static void verifySeed(long seed, Severity expectedSeverity) {
         restrictFailure(expectedSeverity, () -> new RandomSimulation(seed, FaultKind.ALL, true).run());
     }
