@@ -8,6 +8,6 @@ Found by the tester of the agent's fixes, a model, on real processes. In 2 of 12
 
 **Fix.** A run never resumes from the cursor of an invalid spool, and reads the file from its start.
 
-**Costs.** None. The first run can still end with `ClosedChannelException` instead of the conflict, which the next one reports.
+**Costs.** None. The interruption of the reader can still close the file. The run then reports the conflict, and not that error, which made the test fail now and then.
 
 **Tests.** `RotationTest.aFileIsReadAgainAfterAKillAtItsConflict`.

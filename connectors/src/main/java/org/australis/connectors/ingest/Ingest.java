@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -173,7 +174,12 @@ public final class Ingest implements Closeable {
             throws IOException {
         InputCursor last = run.getCursor();
         if (!run.canSkipContradiction()) {
-            beginFile(file, key, last, last.followsGap());
+            try {
+                beginFile(file, key, last, last.followsGap());
+            } catch (ClosedChannelException exception) {
+                // The interruption of the reader has closed the file. The next run finds the invalid spool.
+                conflict.addSuppressed(exception);
+            }
             throw conflict;
         }
         messages.accept(
