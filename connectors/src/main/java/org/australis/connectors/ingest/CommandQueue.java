@@ -5,8 +5,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
@@ -30,6 +30,9 @@ final class CommandQueue implements Closeable {
     private final StateFiles files;
     private final StreamLocks locks;
     private final String name = RunDirectory.createUniqueName();
+
+    /** The entries whose file this command has read. Without it, such an entry is leaving, and any other may be joining. */
+    private final Set<String> joinedEntries = new HashSet<>();
 
     /** Null once this command has left the queue. */
     private @Nullable StreamSelection ownSelection;
@@ -107,9 +110,14 @@ final class CommandQueue implements Closeable {
             }
             if (locks.tryLock(entry)) {
                 deleteEntry(entry);
-            } else {
-                selections.add(Objects.requireNonNullElse(
-                        StateFiles.readFile(getPath(entry + FILE_NAME), StreamSelection.class), ANY_STREAM));
+                continue;
+            }
+            StreamSelection selection = StateFiles.readFile(getPath(entry + FILE_NAME), StreamSelection.class);
+            if (selection != null) {
+                joinedEntries.add(entry);
+                selections.add(selection);
+            } else if (!joinedEntries.contains(entry)) {
+                selections.add(ANY_STREAM);
             }
         }
         locks.retainLocks(Set.of(ENTRY_PREFIX + name));
