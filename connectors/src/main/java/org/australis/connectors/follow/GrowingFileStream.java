@@ -71,7 +71,7 @@ public final class GrowingFileStream extends InputStream {
 
     /** Returns false if a writer may have repeated all bytes before the start after a truncation. Call it before the first read. */
     public boolean hasIdentifyingPrefix() {
-        return probe.hasTimeBefore(file.channel, offset, lastPosition.formatText());
+        return probe.hasTimeBefore(file, offset, lastPosition.formatText());
     }
 
     public TextPosition computeEndPosition() throws IOException {
@@ -80,7 +80,7 @@ public final class GrowingFileStream extends InputStream {
 
     @Override
     public int available() throws IOException {
-        return Math.clamp(file.channel.size() - offset, 0, Integer.MAX_VALUE);
+        return Math.clamp(file.readSize() - offset, 0, Integer.MAX_VALUE);
     }
 
     @Override
@@ -94,13 +94,13 @@ public final class GrowingFileStream extends InputStream {
             long startNanos = System.nanoTime();
             // The check precedes the read, so that the file is read to its end.
             boolean isLastRead = successors.hasLaterContent();
-            int count = file.channel.read(ByteBuffer.wrap(buffer, bufferOffset, length), offset);
+            int count = file.readBytes(offset, buffer, bufferOffset, length);
             if (!file.verifyStart()) {
                 throw new BreakException(path);
             }
             boolean isContinuous =
-                    file.verifySeenRow(end -> probe.hasRowBefore(file.channel, end, lastPosition.formatText()));
-            file.skipWriterListings(() -> probe.hasRowBefore(file.channel, offset, lastPosition.formatText()));
+                    file.verifySeenRow(end -> probe.hasRowBefore(file, end, lastPosition.formatText()));
+            file.skipWriterListings(() -> probe.hasRowBefore(file, offset, lastPosition.formatText()));
             requireUnchangedTail();
             if (!isContinuous) {
                 throw new BreakException(path);
@@ -166,7 +166,7 @@ public final class GrowingFileStream extends InputStream {
         lines.addAll(file.readLinesBefore(offset));
         String formatText = lastPosition.formatText();
         List<String> sharedLines = Stream.concat(
-                        newHead.stream(), successor.readLinesBefore(successor.channel.size()).stream())
+                        newHead.stream(), successor.readLinesBefore(successor.readSize()).stream())
                 .filter(lines::remove)
                 .toList();
         return !probe.listRowTimes(prefixLength < 0 ? head : head.subList(0, prefixLength), formatText)
@@ -189,7 +189,7 @@ public final class GrowingFileStream extends InputStream {
     private boolean tryContinueInCopy() throws IOException {
         OpenFile copy = successors.getNextFile();
         if (!file.computeChecksum(offset).equals(copy.computeChecksum(offset))
-                || !probe.hasTimeBefore(file.channel, offset, lastPosition.formatText())) {
+                || !probe.hasTimeBefore(file, offset, lastPosition.formatText())) {
             return false;
         }
         successors.selectNextFile(computeEndPosition());

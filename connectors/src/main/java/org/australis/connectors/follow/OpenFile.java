@@ -1,7 +1,10 @@
 package org.australis.connectors.follow;
 
+import java.io.Closeable;
+import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -9,7 +12,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -22,7 +24,7 @@ import org.australis.connectors.input.TextPosition;
 import org.jspecify.annotations.Nullable;
 
 /** A file that has had a followed path. It stays readable after a rename or a deletion. Thread-safe. */
-public final class OpenFile {
+public final class OpenFile implements Closeable {
     static final int SAMPLE_BYTES = 4096;
     static final int LINE_SAMPLE_BYTES = 1 << 20;
     private static final String TIME_SEPARATOR = " bytes at ";
@@ -31,7 +33,9 @@ public final class OpenFile {
     private static final long NO_LENGTH = Long.MAX_VALUE;
     private static final int MAX_LINK_COUNT = 40;
 
-    public final FileChannel channel;
+    /** A {@link FileChannel} would be closed by the interruption of a reader, which the file outlives. */
+    private final RandomAccessFile content;
+
     public final long inode;
     private final Path path;
 
@@ -53,10 +57,59 @@ public final class OpenFile {
     /** The number of bytes that were seen before a possible truncation. Only a row among them rules it out. */
     private long unverifiedLength = NO_LENGTH;
 
-    private OpenFile(FileChannel channel, long inode, Path path) {
-        this.channel = channel;
+    private OpenFile(RandomAccessFile content, long inode, Path path) {
+        this.content = content;
         this.inode = inode;
         this.path = path;
+    }
+
+    public long readSize() throws IOException {
+        synchronized (content) {
+            return content.length();
+        }
+    }
+
+    /** Reads at {@code offset}, and returns the number of bytes, or -1 at the end of the file. */
+    int readBytes(long offset, byte[] buffer, int bufferOffset, int length) throws IOException {
+        synchronized (content) {
+            content.seek(offset);
+            return content.read(buffer, bufferOffset, length);
+        }
+    }
+
+    /** Returns the bytes in {@code [startOffset, endOffset)}, or fewer once {@code isDone}. Closing the stream leaves the file open. */
+    public InputStream openStream(long startOffset, long endOffset, BooleanSupplier isDone) {
+        return new InputStream() {
+            private long offset = startOffset;
+
+            /** No read blocks, so the parser must not report the input as idle. */
+            @Override
+            public int available() {
+                return 1;
+            }
+
+            @Override
+            public int read() {
+                throw new UnsupportedOperationException("the file is read in blocks");
+            }
+
+            @Override
+            public int read(byte[] buffer, int bufferOffset, int length) throws IOException {
+                if (offset == endOffset || isDone.getAsBoolean()) {
+                    return -1;
+                }
+                int count = readBytes(offset, buffer, bufferOffset, (int) Math.min(length, endOffset - offset));
+                offset += Math.max(count, 0);
+                return count;
+            }
+        };
+    }
+
+    @Override
+    public void close() throws IOException {
+        synchronized (content) {
+            content.close();
+        }
     }
 
     /** Makes {@link #verifyStart} consider {@code history}, which {@code source} records. */
@@ -95,7 +148,7 @@ public final class OpenFile {
             long earlierLength = seenLength;
             String earlierChecksum = seenChecksum;
             long writeCount = writes.getWriteCount();
-            seenLength = channel.size();
+            seenLength = readSize();
             seenChecksum = computeChecksum(seenLength);
             followsBreak |= !hasPosition && !earlierChecksum.equals(computeChecksum(earlierLength));
             if (events != null) {
@@ -176,12 +229,19 @@ public final class OpenFile {
                 throw new IOException(
                         path + " is not a regular file; a named pipe must exist before the command starts");
             }
-            FileChannel channel = FileChannel.open(path);
+            RandomAccessFile content = new RandomAccessFile(path.toFile(), "r");
             if (inode >= 0 && inode == readInode(path)) {
-                return new OpenFile(channel, inode, path);
+                return new OpenFile(content, inode, path);
             }
-            channel.close();
+            content.close();
             return null;
+        } catch (FileNotFoundException _) {
+            // It stands for any error. This call throws the specific one, unless the path has changed.
+            try (FileChannel _ = FileChannel.open(path)) {
+                return null;
+            } catch (NoSuchFileException _) {
+                return null;
+            }
         } catch (NoSuchFileException _) {
             return null;
         }
@@ -215,7 +275,7 @@ public final class OpenFile {
             if (file != null && file.tryResumeAt(position)) {
                 return file;
             } else if (file != null) {
-                file.channel.close();
+                file.close();
             }
         }
         return null;
@@ -243,7 +303,7 @@ public final class OpenFile {
             return inode + " " + computeChecksum(offset);
         }
         long time = path.toFile().lastModified();
-        long size = channel.size();
+        long size = readSize();
         return inode + " " + size + TIME_SEPARATOR + time + " " + computeChecksum(size);
     }
 
@@ -268,10 +328,7 @@ public final class OpenFile {
     }
 
     private byte[] readBytesBefore(long offset, int maxLength) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(offset, maxLength));
-        for (int count = 0; count >= 0 && bytes.hasRemaining(); ) {
-            count = channel.read(bytes, offset - bytes.remaining());
-        }
-        return Arrays.copyOf(bytes.array(), bytes.position());
+        int length = (int) Math.min(offset, maxLength);
+        return openStream(offset - length, offset, () -> false).readNBytes(length);
     }
 }

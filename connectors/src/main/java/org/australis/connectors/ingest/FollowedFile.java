@@ -2,9 +2,8 @@ package org.australis.connectors.ingest;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +25,11 @@ final class FollowedFile implements LiveInput, GrowingFileStream.Successors, Clo
     private final boolean isAppendOnly;
     private final RotationWatcher watcher;
 
-    /** The predecessor of the current file. The position of its channel is the end of what has been read. */
-    private @Nullable FileChannel previousChannel;
+    /** The reader holds it until it ends, which is after its run has closed it. */
+    private final Object readerLock = new Object();
+
+    /** The predecessor of the current file. It has been read up to {@link #reportedEnd}. */
+    private @Nullable OpenFile previousFile;
 
     /** Where the reader has left that file. A later run reports the lines after it again. */
     private @Nullable TextPosition previousEnd;
@@ -82,10 +84,12 @@ final class FollowedFile implements LiveInput, GrowingFileStream.Successors, Clo
         file.setFollowsBreak(false);
     }
 
-    /** Returns the state at the start of the current file. */
+    /** Returns the state at the start of the current file. It waits for the end of a closed reader, which may still select the next file. */
     ReadState createInitialState() throws IOException {
-        String fingerprint = watcher.getCurrentFile().computeFingerprint(0);
-        return ReadState.createAt(new TextPosition(0, 0, inheritedFormatText, fingerprint));
+        synchronized (readerLock) {
+            String fingerprint = watcher.getCurrentFile().computeFingerprint(0);
+            return ReadState.createAt(new TextPosition(0, 0, inheritedFormatText, fingerprint));
+        }
     }
 
     @Override
@@ -93,7 +97,11 @@ final class FollowedFile implements LiveInput, GrowingFileStream.Successors, Clo
         return new Input(
                 path.toString(),
                 String.valueOf(path.getFileName()),
-                (input, context) -> readFiles(input, context, start.getPosition(RowChunk.NO_CONNECTION)),
+                (input, context) -> {
+                    synchronized (readerLock) {
+                        readFiles(input, context, start.getPosition(RowChunk.NO_CONNECTION));
+                    }
+                },
                 Input.Framing.FOLLOWED);
     }
 
@@ -115,10 +123,10 @@ final class FollowedFile implements LiveInput, GrowingFileStream.Successors, Clo
     public synchronized List<Rejection> takeLosses() {
         List<Rejection> losses = new ArrayList<>();
         try {
-            if (previousChannel != null && previousChannel.size() > previousChannel.position()) {
+            if (previousFile != null && previousFile.readSize() > reportedEnd.offset()) {
                 RawLines.rejectLines(
                         "the predecessor of " + path,
-                        Channels.newInputStream(previousChannel),
+                        previousFile.openStream(reportedEnd.offset(), Long.MAX_VALUE, () -> false),
                         reportedEnd,
                         "the line was appended to a rotated file after the next file had content",
                         (lines, end) -> {
@@ -164,6 +172,9 @@ final class FollowedFile implements LiveInput, GrowingFileStream.Successors, Clo
     }
 
     private void readFiles(Input input, InputContext context, TextPosition firstStart) throws IOException {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new InterruptedIOException("the reader of " + path + " was closed before it started");
+        }
         TextPosition start = firstStart;
         unidentifiedStart = start.offset() > 0 ? null : start;
         if (start.predecessor() != null) {
@@ -211,8 +222,8 @@ final class FollowedFile implements LiveInput, GrowingFileStream.Successors, Clo
     }
 
     private synchronized void replacePreviousFile(@Nullable OpenFile file, TextPosition end) throws IOException {
-        try (FileChannel _ = previousChannel) {
-            previousChannel = file == null ? null : file.channel.position(end.offset());
+        try (OpenFile _ = previousFile) {
+            previousFile = file;
             previousEnd = end;
             reportedEnd = end;
         }

@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -174,12 +173,7 @@ public final class Ingest implements Closeable {
             throws IOException {
         InputCursor last = run.getCursor();
         if (!run.canSkipContradiction()) {
-            try {
-                beginFile(file, key, last, last.followsGap());
-            } catch (ClosedChannelException exception) {
-                // The interruption of the reader has closed the file. The next run finds the invalid spool.
-                conflict.addSuppressed(exception);
-            }
+            beginFile(file, key, last, last.followsGap());
             throw conflict;
         }
         messages.accept(

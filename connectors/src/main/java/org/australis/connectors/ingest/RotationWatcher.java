@@ -77,7 +77,7 @@ final class RotationWatcher implements Closeable {
         for (OpenFile file : List.copyOf(files)) {
             if (file.tryResumeAt(position)) {
                 while (!files.getFirst().equals(file)) {
-                    files.removeFirst().channel.close();
+                    files.removeFirst().close();
                 }
                 return true;
             }
@@ -97,7 +97,7 @@ final class RotationWatcher implements Closeable {
             boolean hasContent = false;
             hasBreak = false;
             for (OpenFile file : files) {
-                hasContent |= !file.equals(files.getFirst()) && file.channel.size() > 0;
+                hasContent |= !file.equals(files.getFirst()) && file.readSize() > 0;
                 hasBreak |= !file.verifyStart();
             }
             return hasContent;
@@ -119,7 +119,7 @@ final class RotationWatcher implements Closeable {
         isClosed = true;
         try (events) {
             for (OpenFile file : files) {
-                file.channel.close();
+                file.close();
             }
         }
     }
@@ -169,7 +169,7 @@ final class RotationWatcher implements Closeable {
                 files.add(file);
                 creationCount = 0;
             } else if (file != null) {
-                file.channel.close();
+                file.close();
             }
         }
     }

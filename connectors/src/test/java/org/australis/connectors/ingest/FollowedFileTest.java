@@ -16,11 +16,13 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.InputReader;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.StreamAssigner;
+import org.australis.connectors.input.TextPosition;
 import org.australis.core.schema.TableDefinition;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.StatementParser;
@@ -66,6 +68,29 @@ class FollowedFileTest {
         replaceFile(formatFile(1) + "2027-01-01,2\n");
         assertThat(readValue()).isEqualTo(2);
         assertThat(tryRestart()).isTrue();
+    }
+
+    /** The reader is closed between its start and its first access to the file. */
+    @Test
+    void aClosedReaderLeavesTheFileOpenForItsSuccessor() throws Exception {
+        assertThat(tryRestart()).isTrue();
+        state = file.createInitialState();
+        CompletableFuture<Thread> readerThread = new CompletableFuture<>();
+        synchronized (file) {
+            TextPosition start = state.getPosition(RowChunk.NO_CONNECTION);
+            // The reader needs the lock of the file to replace the predecessor.
+            state = ReadState.createAt(start.withPredecessor(new TextPosition(1, 1, "", "absent")));
+            openReader(() -> readerThread.complete(Thread.currentThread()));
+            while (readerThread.get().getState() != Thread.State.BLOCKED) {
+                Thread.sleep(1);
+            }
+            reader.close();
+        }
+        readerThread.get().join();
+
+        state = file.createInitialState();
+        openReader();
+        assertThat(readValue()).isOne();
     }
 
     @ParameterizedTest
@@ -381,11 +406,15 @@ class FollowedFileTest {
     }
 
     private void openReader() {
-        reader = new InputReader(
-                TABLE,
-                InputLayout.fromOptions(TABLE, Map.of()),
-                List.of(file.openInput(state)),
-                _ -> StreamAssigner.createEmpty(TABLE));
+        openReader(() -> {});
+    }
+
+    /** The reader's thread runs {@code onStart}. */
+    private void openReader(Runnable onStart) {
+        reader = new InputReader(TABLE, InputLayout.fromOptions(TABLE, Map.of()), List.of(file.openInput(state)), _ -> {
+            onStart.run();
+            return StreamAssigner.createEmpty(TABLE);
+        });
     }
 
     private int readValue() throws InterruptedException {
