@@ -3,11 +3,14 @@ package org.australis.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.cli.SpooledRowsTest.startFollowing;
 
+import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.australis.core.time.Span;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.Directories;
@@ -59,6 +62,59 @@ class RotationTest extends SingleNodeFixture {
                         GapTest.createSpan(2, 6).from(),
                         GapTest.createSpan(2, 6).to() + 1));
         assertThat(directory.resolve("spool/unsynced.rejected.jsonl")).content().hasLineCount(1);
+    }
+
+    /** The first agent holds the late row, and has no boundary with which to compare it. */
+    @Test
+    void aLateFirstRowAfterATruncationIsNoProofForTheNextRun() throws Exception {
+        Path file = truncateFollowedFile("uncompared", "0.5,1,5");
+        try (CommandProcess agent = startCommand("ingest", "uncompared", file, "--follow")) {
+            agent.waitForOutput("rows read 1");
+        }
+        appendText(file, formatTime(5) + ",1,50\n" + formatTime(7) + ",1,70\n" + formatTime(9) + ",1,90\n");
+        assertGapAfterTruncation("uncompared", file);
+    }
+
+    /** The first agent has spooled the segment with the late row, but the node has not got it. */
+    @Test
+    void anUnfinishedComparisonAfterATruncationIsNoProofForTheNextRun() throws Exception {
+        Path file = truncateFollowedFile("unfinished", "0.5,1,5");
+        NodeOutage outage = new NodeOutage();
+        try (CommandProcess agent = startCommand("ingest", "unfinished", file, "--follow", "--marker=#end")) {
+            agent.waitForOutput("rows read 1");
+            outage.stopNode();
+            appendText(file, "#end " + formatTime(1) + "\n");
+            agent.waitForOutput("sent 1");
+        } finally {
+            outage.startNode();
+        }
+        appendText(file, formatTime(5) + ",1,50\n" + formatTime(7) + ",1,70\n" + formatTime(9) + ",1,90\n");
+        assertGapAfterTruncation("unfinished", file, "--marker=#end", "--max-disorder=1s");
+    }
+
+    @Test
+    void aLateFirstRowAfterATruncationIsNoProofWithResume() throws Exception {
+        Path file = truncateFollowedFile("skipped", "0.5,1,5", "5,1,50", "7,1,70", "9,1,90");
+        assertGapAfterTruncation("skipped", file, "--resume");
+    }
+
+    /** Returns a file that was followed up to second 2, and then truncated and written with {@code rows}. */
+    private static Path truncateFollowedFile(String table, String... rows) throws IOException {
+        createTable(table, 1);
+        Path file = writeFile("0,1,1", "1,1,10", "3,1,30");
+        startFollowing(table, file).close();
+        return Files.writeString(file, formatRows(rows));
+    }
+
+    /** The first row of {@code file} after the boundary is that of second 5. */
+    private static void assertGapAfterTruncation(String table, Path file, String... options) throws IOException {
+        String[] arguments = Stream.concat(Arrays.stream(options), Stream.of("--on-gap=abandon"))
+                .toArray(String[]::new);
+        try (CommandProcess _ = startFollowing(table, file, arguments)) {
+            assertThat(readRecordUntil(table, 8)).isEqualTo("1,11,1 1,11,10 1,11,70");
+        }
+        Span gap = GapTest.createSpan(2, 6);
+        assertThat(listStatuses(table).getFirst().abandonedSpans()).containsExactly(new Span(gap.from(), gap.to() + 1));
     }
 
     /** The new span is shared, and the stream of the first row repeats its rows exactly. */

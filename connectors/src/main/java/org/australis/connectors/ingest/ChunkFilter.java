@@ -24,4 +24,9 @@ public interface ChunkFilter {
     default @Nullable Rejection findStreamConflict(RowChunk chunk, int row) {
         return null;
     }
+
+    /** Returns whether an accepted row may be late for its stream, so that its time does not bound the rows that were written before it. */
+    default boolean mayBeLate(RowChunk chunk, int row) {
+        return false;
+    }
 }

@@ -37,6 +37,10 @@ final class Continuity {
     private boolean mayFeedRepeat = true;
     private List<Span> lostSpans;
     private long earliestRowTime;
+
+    /** The time of the earliest row that this run has the cluster compare, or END. The outcome of an earlier run's comparison is unknown. */
+    private long comparedRowTime = Timestamps.END;
+
     private long completeFrom = Timestamps.END;
     private long startBoundary = Timestamps.END;
     private long inputEnd = Timestamps.END;
@@ -107,8 +111,11 @@ final class Continuity {
     }
 
     /** Records that the input has a row of a present span. Unless it repeats that span, the cluster refuses it. */
-    void recordRepetition() {
+    void recordRepetition(long time) {
         overlap = Objects.requireNonNullElse(overlap, Overlap.REPEAT);
+        if (overlap == Overlap.REPEAT && !options.skipsCommittedSpans()) {
+            comparedRowTime = Math.min(comparedRowTime, time);
+        }
     }
 
     boolean isOverlapAmbiguous(ResumePoint point) {
@@ -143,7 +150,10 @@ final class Continuity {
         // After a known break, an early row may be late, or one of an incomplete block. It counts only if it is
         // compared.
         boolean beginsWithProducer = (!followsGap && mode != Mode.TOPIC) || options.overlap() == Overlap.REPEAT;
-        boolean isCompared = overlap == Overlap.REPEAT && !options.skipsCommittedSpans();
+        boolean isCompared = comparedRowTime != Timestamps.END;
+        long rowsFrom = isCompared && mode == Mode.FOLLOWED_FILE
+                ? Math.min(completeFrom, Timestamps.add(comparedRowTime + 1, maxDisorderNanos))
+                : completeFrom;
         boolean followsEmptySpan = point.history().emptySpans().stream().anyMatch(span -> span.to() == start);
         // A row within --max-disorder of the start may have been written after a row that the stream lacks.
         boolean precedesAllRows = mode.isFinite()
@@ -164,13 +174,13 @@ final class Continuity {
             return start;
         }
         if (start < point.boundary()) {
-            long from = mode == Mode.FILES && startBoundary != Timestamps.END ? startBoundary : completeFrom;
+            long from = mode == Mode.FILES && startBoundary != Timestamps.END ? startBoundary : rowsFrom;
             return Math.min(options.completeFrom(), needsRow ? Math.max(from, earliestRowTime) : from);
         }
         if (hasExtendedStream(point) || (options.overlap() == Overlap.REPEAT && earliestRowTime < point.heldEnd())) {
             return Math.max(start, resumeTime);
         }
-        long provenFrom = Math.min(options.completeFrom(), Math.min(completeFrom, inputEnd));
+        long provenFrom = Math.min(options.completeFrom(), Math.min(rowsFrom, inputEnd));
         boolean isDeclared = declaresGapsEmpty || options.isCompleteFromBoundary() || (point.isUnused() && !followsGap);
         // Held rows within a gap of one stream declare nothing for another.
         long gapEnd = endsAtHeldRows ? latestGapEnd : point.gapEnd();
@@ -223,6 +233,11 @@ final class Continuity {
                 || overlap == Overlap.REPEAT
                 || (mayRepeat() && firstRowTime < point.boundary());
         return time < point.boundary() && !isRepeated && time < options.completeFrom();
+    }
+
+    /** Returns whether a row proves nothing about the rows before it unless it is compared, since it may be late instead of repeated. */
+    boolean mayBeLate(ResumePoint point, long time) {
+        return mode == Mode.FOLLOWED_FILE && followsGap && time < point.boundary();
     }
 
     /** Returns whether input that begins after the boundary of a stream declares the span between them empty, without a proof. */

@@ -101,6 +101,7 @@ public final class DisorderFilter {
     /** Continues where another filter had these times. */
     public void restoreTimes(long storedLatestTime, long boundary) {
         restoreState(new State(Timestamps.END, storedLatestTime, boundary, Timestamps.END, List.of()), List.of());
+        precedingRows = new PrecedingRows(gapDisorderNanos, Timestamps.END, storedLatestTime != Timestamps.BEGINNING);
     }
 
     /** Makes no row advance the boundary, for input that merges several backlogs. A gap ends {@code backlogNanos} later. Call it first. */
@@ -148,8 +149,9 @@ public final class DisorderFilter {
     void restoreState(State state, Collection<Long> openConnections) {
         earliestTime = state.earliestTime();
         latestTime = state.latestTime();
-        precedingRows =
-                new PrecedingRows(gapDisorderNanos, state.precedingRowsEnd(), latestTime != Timestamps.BEGINNING);
+        // Without an end, every row so far may have been late.
+        boolean hasBoundingRow = latestTime != Timestamps.BEGINNING && state.precedingRowsEnd() != Timestamps.END;
+        precedingRows = new PrecedingRows(gapDisorderNanos, state.precedingRowsEnd(), hasBoundingRow);
         long confirmedTime =
                 maxDisorderNanos == Timestamps.END ? latestTime : Timestamps.add(state.boundary(), maxDisorderNanos);
         progress.restoreTime(Math.min(latestTime, confirmedTime), openConnections);
@@ -243,7 +245,9 @@ public final class DisorderFilter {
                 rejections.add(conflict);
             } else if (isTimely) {
                 acceptedRows[acceptedCount++] = row;
-                precedingRows.addRow(time);
+                if (!precedingRows.hasRow() && !chunkFilter.mayBeLate(chunk, row)) {
+                    precedingRows.addRow(time);
+                }
                 losses.addRow(time, getBoundary());
                 boolean isSuspect = isSuspect(chunk, row, arrivalTimes);
                 progress.addRow(time, isSuspect);

@@ -68,12 +68,17 @@ final class RecoveredSpool {
         return rows;
     }
 
-    /** Returns the end of the last segment of each stream. */
+    /** Returns the end of the last segment of each stream. One that only repeats a span may still be refused, so it does not name the input. */
     Map<String, StreamHistory> listHistories() {
         return source.getRecovery().boundaries().entrySet().stream()
                 .collect(Collectors.toMap(
                         Map.Entry::getKey,
-                        entry -> new StreamHistory(entry.getValue(), List.of(), inputState.inputId())));
+                        entry -> new StreamHistory(
+                                entry.getValue(),
+                                List.of(),
+                                entry.getValue() > startBoundaries.getOrDefault(entry.getKey(), Timestamps.BEGINNING)
+                                        ? inputState.inputId()
+                                        : null)));
     }
 
     /** Returns the time before which the input may lack rows that no segment or gap of it has passed, or BEGINNING. */

@@ -132,7 +132,7 @@ final class SegmentCutter {
             if (cursor.resumePoint.isPresent(time)
                     && !isAbandoned(cursor, time)
                     && time >= continuity.getAvailableFrom(cursor.resumePoint)) {
-                continuity.recordRepetition();
+                continuity.recordRepetition(time);
                 // A refused segment in a spool would count as a proof of continuity for an input that has had a break.
                 if (!skipsPresentSpans || mode.mayEnd()) {
                     cursor.repeatFrom(time);

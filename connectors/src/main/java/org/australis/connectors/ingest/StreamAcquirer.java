@@ -157,6 +157,12 @@ final class StreamAcquirer implements ChunkFilter {
         return chunk.createRejection(row, getColumnName(table.timeColumn()), cause);
     }
 
+    @Override
+    public boolean mayBeLate(RowChunk chunk, int row) {
+        StreamCursor cursor = Objects.requireNonNull(cutter.findCursor(chunk.getRows(), row));
+        return continuity.mayBeLate(cursor.resumePoint, chunk.getTime(row));
+    }
+
     /** Returns null if another run keeps the stream of a row. The streams of the later rows share the request for the status. */
     private @Nullable StreamCursor tryAcquireStream(Batch rows, int row) {
         List<StreamDescription> streams = IntStream.range(row, rows.rowCount())
