@@ -130,17 +130,22 @@ class RotationTest extends SingleNodeFixture {
     }
 
     /** Without its stored cursor, the state is that of a run that was killed just after the conflict. */
-    @Test
-    void aFileIsReadAgainAfterAKillAtItsConflict() throws Exception {
-        createTable("interrupted", 1);
-        runCommand("ingest", "interrupted", writeFile("1,1,10", "2,1,20")).assertSuccess();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileIsReadAgainAfterAKillAtItsConflict(boolean hasBackfill) throws Exception {
+        String table = "interrupted_" + hasBackfill;
+        createTable(table, 1);
+        runCommand("ingest", table, writeFile("1,1,10", "2,1,20")).assertSuccess();
         Path file = writeFile("1,1,10", "4,1,40", "9,1,90");
-        runCommand("ingest", "interrupted", file, "--follow").assertFailure("already committed");
+        runCommand("ingest", table, file, "--follow").assertFailure("already committed");
         try (DirectoryStream<Path> cursors =
-                Files.newDirectoryStream(directory.resolve("boundaries"), "interrupted.*.cursor-*")) {
+                Files.newDirectoryStream(directory.resolve("boundaries"), table + ".*.cursor-*")) {
             cursors.forEach(Directories::deleteRecursively);
         }
-        try (CommandProcess agent = startCommand("ingest", "interrupted", file, "--follow")) {
+        if (hasBackfill) {
+            runCommand("ingest", table, writeFile("1,1,10", "2,1,20")).assertSuccess();
+        }
+        try (CommandProcess agent = startCommand("ingest", table, file, "--follow")) {
             assertThat(agent.waitForOutput("already committed|boundary \\S+00:08Z")
                             .group())
                     .isEqualTo("already committed");

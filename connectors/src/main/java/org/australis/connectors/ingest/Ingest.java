@@ -114,7 +114,7 @@ public final class Ingest implements Closeable {
                     && !getContext().target().hasRetried()) {
                 file.forgetEarlierWrites();
             }
-            if (cursor != null && hasContradictedRecord(cursor)) {
+            if (cursor != null && cursor.isRejected()) {
                 cursor = beginFile(file, key, cursor, cursor.followsGap());
             } else if (cursor == null || !file.tryResume(cursor.state())) {
                 cursor = beginFile(file, key, cursor, cursor != null);
@@ -144,14 +144,6 @@ public final class Ingest implements Closeable {
                 context.locks().close();
             }
         }
-    }
-
-    /** The rows before such a cursor are rejected. Its run has ended before it could store that of {@link #restartFile}. */
-    private boolean hasContradictedRecord(InputCursor cursor) {
-        return getContext().registry().listDirectories().stream()
-                .map(RunDirectory::readInputState)
-                .anyMatch(input -> input.validity() == RunDirectory.Validity.INVALID
-                        && cursor.inputId().equals(input.inputId()));
     }
 
     /** Stores and returns the cursor of a new input at the start of the current file. */
@@ -245,6 +237,12 @@ public final class Ingest implements Closeable {
             throws IOException, InterruptedException {
         InputCursor cursor =
                 Objects.requireNonNullElseGet(readCursor(capture.directory.getName()), capture.directory::readCursor);
+        if (cursor.isRejected()) {
+            capture.rejectRemainingLines(rejections);
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    capture.description.inputName() + " has contradicted a committed span in an earlier run");
+        }
         if (captureRecovery == null && !capture.hasInputAfter(cursor.state())) {
             capture.deleteFiles();
             return;

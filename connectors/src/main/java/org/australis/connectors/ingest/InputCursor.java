@@ -1,5 +1,6 @@
 package org.australis.connectors.ingest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
 import org.australis.connectors.ingest.ContinuityOptions.Overlap;
 import org.australis.core.time.Timestamps;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputId identifies a sequence of lines that has been read without a gap
  * @param followsGap whether lines before that sequence may be missing
  * @param overlap how that sequence relates to the rows that earlier ones have left, or null if that is unknown
+ * @param isRejected whether that sequence has contradicted the record, so that rows before the cursor are not sent; omitted if false
  */
 record InputCursor(
         String key,
@@ -21,7 +23,18 @@ record InputCursor(
         String inputId,
         boolean followsGap,
         @Nullable Overlap overlap,
-        ReadState state) {
+        ReadState state,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isRejected) {
+    InputCursor(
+            String key,
+            long sequenceNumber,
+            String inputId,
+            boolean followsGap,
+            @Nullable Overlap overlap,
+            ReadState state) {
+        this(key, sequenceNumber, inputId, followsGap, overlap, state, false);
+    }
+
     static InputCursor decodeCursor(String text) {
         return Json.decode(text.getBytes(StandardCharsets.UTF_8), InputCursor.class);
     }
@@ -31,6 +44,11 @@ record InputCursor(
         return newState.equals(state) && input.followsGap() == followsGap && input.getOverlap() == overlap
                 ? this
                 : new InputCursor(key, sequenceNumber + 1, inputId, input.followsGap(), input.getOverlap(), newState);
+    }
+
+    /** Returns the next cursor, from which no run continues. */
+    InputCursor withRejection() {
+        return new InputCursor(key, sequenceNumber + 1, inputId, followsGap, overlap, state, true);
     }
 
     /** Returns a time by which no line of the sequence had arrived, apart from those that its first run has found. */

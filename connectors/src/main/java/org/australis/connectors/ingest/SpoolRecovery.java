@@ -335,6 +335,9 @@ final class SpoolRecovery implements AutoCloseable {
                 if (spool.cursor != null) {
                     registry.storeCursor(spool.cursor);
                 }
+                if (spool.inputState.validity() == RunDirectory.Validity.INVALID) {
+                    registry.rejectCursor(spool.inputState);
+                }
                 return spool;
             } catch (AustralisException exception) {
                 if (exception.code() != AustralisException.Code.CONFLICT) {

@@ -120,6 +120,14 @@ final class SpoolRegistry {
         }
     }
 
+    /** Marks the cursor of an input whose spool is invalid, since the cursor outlives that spool. The caller has the spool open. */
+    void rejectCursor(RunDirectory.InputState input) {
+        InputCursor stored = input.cursorKey() == null ? null : readCursor(input.cursorKey());
+        if (stored != null && !stored.isRejected() && stored.inputId().equals(input.inputId())) {
+            storeCursor(stored.withRejection());
+        }
+    }
+
     /** A spool of an earlier release belongs to this table if it is registered for it or, by two machines' clocks, younger. */
     private boolean isObsolete(RunDirectory directory) {
         Long creationTime = directory.readTableCreationTime();
