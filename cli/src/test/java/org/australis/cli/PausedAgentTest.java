@@ -9,12 +9,41 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(90)
 class PausedAgentTest extends SingleNodeFixture {
+    /** The sender writes each row in time, but its first handshake waits for the stopped agent, and the other rows queue behind it. */
+    @Test
+    void theClockWaitsForTheBacklogOfADistantSender() throws Exception {
+        createTable("distant", 1);
+        try (TlsSender sender = new TlsSender(directory.resolve("authority"))) {
+            List<String> arguments = new ArrayList<>(List.of("ingest", "distant", "--stream=1", "--max-lag=1s"));
+            arguments.addAll(sender.listArguments());
+            arguments.add("--on-error=skip");
+            try (CommandProcess agent = startCommand(arguments.toArray())) {
+                agent.waitForOutput("boundary 2");
+                agent.sendSignal("STOP");
+                Instant time = Instant.ofEpochMilli(System.currentTimeMillis());
+                for (int index = 0; index < 4; index++) {
+                    sender.delayNextConnection(Duration.ofMillis(300));
+                    sender.writeLines(List.of("ts,id,n", time + ",1," + index));
+                }
+                Thread.sleep(Duration.ofSeconds(4));
+                agent.sendSignal("CONT");
+                CommandResult result = runCommand(
+                        "subscribe", "distant_rows", "--stable-only", "--format=csv", "--until", time.plusMillis(1));
+                assertThat(result.assertSuccess().output().lines().skip(1))
+                        .containsExactlyInAnyOrder("1,11,0", "1,11,1", "1,11,2", "1,11,3");
+            }
+        }
+    }
+
     /**
      * An agent of stream 1 is stopped. The test's process also holds the locks that an agent can have in the middle of a
      * write: the shared one of a line file, and the exclusive one of the boundary file of earlier releases.

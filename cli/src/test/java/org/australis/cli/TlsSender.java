@@ -8,9 +8,11 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.australis.runtime.security.ClusterCredentials;
@@ -64,6 +66,11 @@ final class TlsSender implements AgentInput {
         String text = padding + String.join("\n", resets ? lines.subList(0, 1) : lines) + "\n";
         padding = "";
         executor.execute(() -> sendText(text, resets));
+    }
+
+    /** Makes the next connection wait for {@code roundTripTime} after the previous one, as the TCP handshake of a distant sender does. */
+    void delayNextConnection(Duration roundTripTime) {
+        executor.execute(() -> LockSupport.parkNanos(roundTripTime.toNanos()));
     }
 
     /** Puts more blank lines before the next rows than the kernel sends at once. */

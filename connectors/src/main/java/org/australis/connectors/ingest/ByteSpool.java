@@ -68,6 +68,7 @@ final class ByteSpool implements ByteSink {
     private final NavigableMap<Long, Connection> connections = new TreeMap<>();
     private final Set<Path> unsyncedFiles = new LinkedHashSet<>();
 
+    private final SenderDelay senderDelay = new SenderDelay(System.nanoTime());
     private final Object syncLock = new Object();
     private long connectionCount;
     private long unreadByteCount;
@@ -131,6 +132,7 @@ final class ByteSpool implements ByteSink {
     @Override
     public synchronized long openConnection() throws IOException {
         requireNotStopped();
+        senderDelay.recordActivity(System.nanoTime(), true);
         connections.put(++connectionCount, new Connection());
         notifyAll();
         return connectionCount;
@@ -170,6 +172,7 @@ final class ByteSpool implements ByteSink {
         } finally {
             synchronized (this) {
                 activeWriteCount--;
+                senderDelay.recordActivity(System.nanoTime(), true);
                 connection.fileOffsets.add(fileOffset);
                 connection.size += byteCount;
                 unreadByteCount += byteCount;
@@ -215,7 +218,8 @@ final class ByteSpool implements ByteSink {
 
     @Override
     public synchronized void recordPoll(long startNanos) {
-        pollNanos = startNanos;
+        senderDelay.recordActivity(System.nanoTime(), false);
+        pollNanos = startNanos - senderDelay.getGraceNanos();
     }
 
     /** For input that cannot be polled: the writer waits in a read until its next {@link #appendBytes}. */
@@ -223,7 +227,7 @@ final class ByteSpool implements ByteSink {
         isWriterBlocked = true;
     }
 
-    /** See {@link #recordPoll}. */
+    /** See {@link #recordPoll}. After a stall, a poll counts only once the {@link SenderDelay} has passed too. */
     synchronized boolean hasPolledSince(long nanos) {
         return isWriterBlocked || pollNanos - nanos >= 0;
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The feed of files or of a {@link LiveInput}. */
 final class ReaderFeed implements RowFeed {
-    /** A sender that the agent has blocked continues within this time. */
+    /** A local sender that the agent has blocked continues within this time. {@link SenderDelay} covers distant ones. */
     private static final long MIN_IDLE_NANOS = 45 * Timestamps.MILLISECOND;
 
     /**
