@@ -98,8 +98,7 @@ public final class GrowingFileStream extends InputStream {
             if (!file.verifyStart()) {
                 throw new BreakException(path);
             }
-            boolean isContinuous =
-                    file.verifySeenRow(end -> probe.hasRowBefore(file, end, lastPosition.formatText()));
+            boolean isContinuous = file.verifySeenRow(end -> probe.hasRowBefore(file, end, lastPosition.formatText()));
             file.skipWriterListings(() -> probe.hasRowBefore(file, offset, lastPosition.formatText()));
             requireUnchangedTail();
             if (!isContinuous) {

@@ -47,8 +47,7 @@ record RowProbe(Input input, InputContext context) {
         return times;
     }
 
-    private boolean hasChunkBefore(
-            OpenFile file, long endOffset, String formatText, Predicate<RowChunk> condition) {
+    private boolean hasChunkBefore(OpenFile file, long endOffset, String formatText, Predicate<RowChunk> condition) {
         AtomicBoolean isFound = new AtomicBoolean();
         parseText(
                 file.openStream(0, endOffset, isFound::get),
