@@ -76,6 +76,22 @@ class AgentRestartTest extends SingleNodeFixture {
         repeatOverlappingFile("partly_repeated").assertSuccess();
     }
 
+    @Test
+    @ExpectedToFail(value = "N3161", withExceptions = AssertionError.class)
+    void theNextRunCompletesAnInterruptedComparison() throws Exception {
+        createTable("interrupted", 1);
+        runCommand("ingest", "interrupted", writeFile("1,1,10", "3,1,30")).assertSuccess();
+        Path file = writeFile("1,1,11", "3,1,30", "5,1,50", "7,1,70");
+        try (CommandProcess agent = startCommand("ingest", "interrupted", file, "--follow", "--marker=#end")) {
+            agent.waitForOutput("rows read 4");
+        }
+        appendText(file, "#end " + formatTime(8) + "\n");
+        try (CommandProcess agent = startCommand("ingest", "interrupted", file, "--follow", "--marker=#end")) {
+            assertThat(agent.waitForOutput("already committed|acknowledged 2").group())
+                    .isEqualTo("already committed");
+        }
+    }
+
     private static CommandResult repeatOverlappingFile(String table) throws Exception {
         createTable(table, 1);
         startFollowing(table, writeFile("1,1,10", "3,1,30")).close();
