@@ -82,7 +82,7 @@ public final class OpenFile implements Closeable {
         return new InputStream() {
             private long offset = startOffset;
 
-            /** No read blocks, so the parser must not report the input as idle. */
+            // No read blocks, so the parser must not report the input as idle.
             @Override
             public int available() {
                 return 1;
