@@ -76,7 +76,8 @@ class FollowedFileTest {
         assertThat(tryRestart()).isTrue();
         state = file.createInitialState();
         CompletableFuture<Thread> readerThread = new CompletableFuture<>();
-        synchronized (file) {
+        FollowedFile lockedFile = file;
+        synchronized (lockedFile) {
             TextPosition start = state.getPosition(RowChunk.NO_CONNECTION);
             // The reader needs the lock of the file to replace the predecessor.
             state = ReadState.createAt(start.withPredecessor(new TextPosition(1, 1, "", "absent")));
