@@ -1,6 +1,6 @@
 # U7: A whole chunk of replaced entries from 8c515bd9 or earlier is not always detected
 
-Status: open, narrowed. It is fixed beside a holder that is not restored, and no fix is possible if one copy is left.
+Status: open, narrowed. It is fixed if the committed entries are on a holder that answers. No fix is possible otherwise.
 
 Known from the journal, and reproduced on a log. It takes a file-by-file copy of a node of such a release, made across a failover that replaced more than a chunk of uncommitted entries.
 
@@ -14,12 +14,14 @@ A chunk that fails one of these checks is taken out of use, and the copy is unre
 |---|---|
 | It continues a chunk that contradicts the checkpoint's terms. | `ChunkDirectory` |
 | The checkpoint lacks one of its segments, or one overlaps another chunk, also after the checkpoint. | `ReplacedChunks` |
-| Another holder has other entries at its indexes. A holder that has passed its own check wins. Of two unchecked ones, that with fewer rows loses, since the second check leaves a replaced chunk only spans of the true one. At a tie both may lose. | `RestoredLogCheck` |
+| Another holder has other entries at its indexes. A holder that has passed its own check wins. An unchecked one wins only if each of its differing chunks has the other's spans and more, since the second check leaves the replaced entries only spans of the true ones. | `RestoredLogCheck` |
+| Unchecked holders differ in another way. The entries are *disputed*: every holder takes them out, from the first to the last differing one of a chunk, and keeps the others. The name of the former file has their indexes, which tells a holder that compares later. | `RestoredLogCheck` |
 | No checked holder has it, and no entry covers a span that must have one. Without a trimmed entry, that is each committed span between a stream's first and last row; otherwise the times of those two rows. Nothing tells which chunk is wrong, so all unconfirmed ones are taken out. | `UnprovenChunks` |
 
 The copy is not opened before the comparison, so it serves, acknowledges and replicates nothing. It only answers the comparisons of other holders, so restored members do not wait for each other.
 
-**Cost.** Once after a restore, and only with such chunks: one call per chunk and holder. Without a checked holder it needs an answer of every member, as the first takeover after a restart does. `FORCE RECOVERY` ends that wait.
+**Cost.** Once after a restore, and only with such chunks: one call per chunk and holder. Without a checked holder it needs an answer of every member, as the first takeover after a restart does. `FORCE RECOVERY` ends that wait, but not the comparison with the holders that answer.
+After a dispute, every copy is unrepaired, so the partition needs `FORCE RECOVERY`, and the disputed entries are a gap. One of the versions was right, and is only in its former file.
 
 ## What remains, and why no fix is possible
 
@@ -33,20 +35,24 @@ Chunk 2 has the same bytes in both, since it stores no term. The checkpoint has 
 In A the cluster must serve S6 ([restore](../../docs/restore.md#restore-all-nodes)), and in B it must not. No program can do both. The same holds if the true chunk had a further span with rows, in a trimmed log:
 in A, a trimmed segment without rows has covered that span, and backlog has followed it.
 
-## Open, and fixable
+**A true copy that returns after `FORCE RECOVERY`.** The operator has declared the other copy complete, which is then history B: it had to serve the chunk, and stable output may have been computed from it.
+That is never retracted, so the returning copy loses, and logs an error.
 
-A reviewer, a model, found these by reading. Both need all holders to be restored.
+**Limit of the span rule.** A replaced chunk can have more spans than the true one if those are in entries that its holder has trimmed or lost. It then wins. The failover must have moved them over a chunk boundary and kept all other spans.
 
-- **The chunk with more rows wins.** If the restarted source has sent a span with fewer rows, that is the replaced one, even against two true copies. Nothing tells which is right, but the difference is seen, so an error is possible:
-  a chunk should win only if its spans include the other's and more.
-- **After `FORCE RECOVERY`,** a copy counts as checked although it was not compared. It then wins against a true copy that returns later.
+## Two defects of the first fix
+
+A reviewer, a model, found them by reading. Both needed all holders to be restored.
+
+- **The chunk with more rows won,** even if it was the replaced one, against two true copies. A count of holders would not help, since all members but one can have the replaced entries.
+- **`FORCE RECOVERY` ended the whole check** at the first chunk, and each copy counted as checked. Two members that both answered could then serve different rows.
 
 | Attempt | Why it failed |
 |---|---|
 | Treat any span that no entry covers as a contradiction | A trimmed segment without rows can cover a later time than retained backlog. Nearly every trimmed log has such a span at its start. |
 | Compare a chunk's `priorRowsEnd` with its predecessor's rows | A salvaged or copied chunk may state a later time. |
+| Leave a copy unchecked after `FORCE RECOVERY` (by reading) | The lost member's successor copies the chunk within seconds, with terms, and so counts as checked. A mark that follows the entries needs a new format, and could only turn rows that were served into an error. |
 | Take every such chunk out of use, and fetch it from a peer | When all nodes are restored, the only copies are out of use. |
 
 **Tests.** `RestoredEarlyLogTest`; `ChunkVersionTest.chunkThatContinuesReplacedEntriesIsNotUsed`, `.chunkOfARestoredCopyIsNotUsedIfItsSegmentsAreContradicted` and `.chunkAfterTheCheckpointIsNotUsedIfItRepeatsASegment`.
 `RestoredEarlyLogTest.otherRowsThatEveryCopyHasAreAnError` is history B, and is expected to fail; `.soundCopiesNeedNoOperator` is history A.
-`.replacedChunkWithMoreRowsDoesNotWin` is expected to fail too.

@@ -324,9 +324,16 @@ public final class StreamAdministration {
                                                         DESCRIBE_TIMEOUT_NANOS)
                                                 .exceptionally(_ -> false)))
                                 .toList())
-                        .thenCompose(results -> results.contains(true)
-                                ? probeForRecovery(entry)
-                                : CompletableFuture.completedFuture(statuses)));
+                        .thenCompose(results -> {
+                            if (results.contains(true)) {
+                                return probeForRecovery(entry);
+                            }
+                            // A check may have ended between the probe and the request to stop it.
+                            return results.isEmpty()
+                                    ? CompletableFuture.completedFuture(statuses)
+                                    : Probes.probeNodes(
+                                            endpoint.rpc(), entry.listHolders(), request, DESCRIBE_TIMEOUT_NANOS);
+                        }));
     }
 
     private static boolean hasWorkingDisk(Probes.Status status) {

@@ -6,7 +6,9 @@ import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.END;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Storage;
@@ -20,6 +22,7 @@ import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -28,24 +31,26 @@ class RestoredEarlyLogTest {
     /** How one entry of the replaced chunk differs. Neither contradicts the checkpoint or overlaps another chunk. */
     enum Difference {
         SHORTER_SPAN,
-        OTHER_ROWS;
+        OTHER_ROWS,
+        MORE_ROWS;
 
         EncodedEntry editEntry(EncodedEntry entry) {
             LogEntry.Segment segment = (LogEntry.Segment) entry.entry();
             long time = segment.from();
-            Batch rows = TestSite.buildRows(time, 0, 0, 7);
-            return SegmentRows.encode(
-                            LogEntry.Segment.describe(
-                                    segment.streams(), time, this == SHORTER_SPAN ? time + 1 : segment.to(), rows),
-                            rows)
-                    .encoded();
+            return encodeSegment(
+                    segment, time, this == SHORTER_SPAN ? time + 1 : segment.to(), this == MORE_ROWS ? 5 : 1);
         }
     }
+
+    private static final int EDITED_OFFSET = 5;
 
     private final IngestCluster cluster = new IngestCluster(11);
     private final SimulatedWorld world = cluster.world;
     private final TestSite site = cluster.startSite();
     private List<SimulatedProcess> members = List.of();
+
+    /** The start of the segment that {@link #restoreCopy} has edited. */
+    private long editedTime;
 
     @BeforeEach
     void commitRowsAfterAFailover() {
@@ -65,15 +70,71 @@ class RestoredEarlyLogTest {
         assertEveryMemberHasAllRows();
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void restoredMemberRepairsTheReplacedChunksOfTheOthers(Difference difference) {
-        members.forEach(SimulatedProcess::crash);
-        members.forEach(member ->
-                restoreCopy(member, member.equals(members.getLast()) ? entry -> entry : difference::editEntry));
+    @Test
+    void restoredMemberRepairsTheReplacedChunksOfTheOthers() {
+        restoreOneSoundCopy(Difference.SHORTER_SPAN);
         members.forEach(SimulatedProcess::restart);
 
         assertEveryMemberHasAllRows();
+    }
+
+    /** The member that starts last finishes its comparison first, so the others no longer see its entry. */
+    @ParameterizedTest
+    @CsvSource({"OTHER_ROWS, 0", "OTHER_ROWS, 2", "MORE_ROWS, 0", "MORE_ROWS, 2"})
+    void onlyTheEntryOnWhichRestoredMembersDisagreeIsAnError(Difference difference, int lateMemberIndex) {
+        restoreOneSoundCopy(difference);
+        SimulatedProcess lateMember = members.get(lateMemberIndex);
+        members.stream().filter(member -> !member.equals(lateMember)).forEach(SimulatedProcess::restart);
+        world.runFor(30 * SECOND);
+        lateMember.restart();
+        world.runFor(30 * SECOND);
+        members.forEach(member -> assertLacksRows(member.getName()));
+
+        forceRecovery();
+
+        cluster.getEntry().members().forEach(this::assertLacksOnlyTheEditedSegment);
+    }
+
+    /** The replaced entries end the first chunk later, so each copy has one chunk that includes the spans of the other's. */
+    @Test
+    void chunkWithMoreSpansDoesNotWinIfAnotherHasFewer() {
+        members.forEach(SimulatedProcess::crash);
+        members.subList(1, 3).forEach(member -> restoreCopy(member, entry -> entry));
+        long chunkStartTime = editedTime - EDITED_OFFSET * TestSite.TICK;
+        rewriteCopy(members.getFirst(), (_, entry) -> {
+            if (entry.entry() instanceof LogEntry.Segment segment && segment.to() == chunkStartTime) {
+                return encodeSegment(segment, segment.from(), chunkStartTime + 1, 1);
+            }
+            return entry.entry() instanceof LogEntry.Segment segment && segment.from() == chunkStartTime
+                    ? encodeSegment(segment, chunkStartTime + 1, segment.to(), 1)
+                    : entry;
+        });
+        members.forEach(SimulatedProcess::restart);
+        world.runFor(30 * SECOND);
+
+        forceRecovery();
+
+        for (String node : cluster.getEntry().members()) {
+            assertThat(cluster.findMember(node)
+                            .getStore()
+                            .getView()
+                            .hasAllRows(chunkStartTime - TestSite.TICK, chunkStartTime))
+                    .isFalse();
+            assertRows(node, chunkStartTime + TestSite.TICK, site.getBoundary());
+        }
+    }
+
+    @Test
+    void forcedRecoveryComparesTheMembersThatAnswer() {
+        restoreOneSoundCopy(Difference.OTHER_ROWS);
+        members.subList(1, 3).forEach(SimulatedProcess::restart);
+        world.runFor(20 * SECOND);
+
+        forceRecovery();
+        members.getFirst().restart();
+        world.runFor(60 * SECOND);
+
+        cluster.getEntry().members().forEach(this::assertLacksOnlyTheEditedSegment);
     }
 
     @Test
@@ -100,7 +161,6 @@ class RestoredEarlyLogTest {
 
     /** An error would be right too. */
     @Test
-    @ExpectedToFail(value = "U7", withExceptions = AssertionError.class)
     void replacedChunkWithMoreRowsDoesNotWin() {
         members.forEach(SimulatedProcess::crash);
         members.subList(1, 3).forEach(member -> restoreCopy(member, entry -> entry));
@@ -126,10 +186,12 @@ class RestoredEarlyLogTest {
         members.forEach(SimulatedProcess::restart);
         world.runFor(20 * SECOND);
 
-        for (SimulatedProcess member : members) {
-            assertThatThrownBy(() -> ViewReads.readRows(cluster.findView(member.getName()), BEGINNING, END))
-                    .hasMessageContaining("lacks rows");
-        }
+        members.forEach(member -> assertLacksRows(member.getName()));
+    }
+
+    private void assertLacksRows(String node) {
+        assertThatThrownBy(() -> ViewReads.readRows(cluster.findView(node), BEGINNING, END))
+                .hasMessageContaining("lacks rows");
     }
 
     @Test
@@ -156,6 +218,37 @@ class RestoredEarlyLogTest {
                 .isEqualTo(TestSite.formatRows(site.generateRows(0, site.getBoundary())));
     }
 
+    private void assertLacksOnlyTheEditedSegment(String node) {
+        assertLacksRows(node);
+        assertRows(node, 0, editedTime);
+        assertRows(node, editedTime + TestSite.TICK, site.getBoundary());
+    }
+
+    private void assertRows(String node, long from, long to) {
+        assertThat(TestSite.formatRows(ViewReads.readRows(cluster.findView(node), from, to)))
+                .isEqualTo(TestSite.formatRows(site.generateRows(from, to)));
+    }
+
+    private void forceRecovery() {
+        cluster.await(cluster.getAdministration().forceRecovery(IngestCluster.TABLE, IngestCluster.HOME));
+        world.runFor(60 * SECOND);
+        assertThat(cluster.listPrimaries()).hasSize(1);
+    }
+
+    /** Returns a segment of the streams of {@code template} with {@code rowCount} rows at {@code from}. */
+    private static EncodedEntry encodeSegment(LogEntry.Segment template, long from, long to, int rowCount) {
+        Batch rows = Batch.concatenate(Collections.nCopies(rowCount, TestSite.buildRows(from, 0, 0, 7)));
+        return SegmentRows.encode(LogEntry.Segment.describe(template.streams(), from, to, rows), rows)
+                .encoded();
+    }
+
+    /** Only the last member has the committed entries. */
+    private void restoreOneSoundCopy(Difference difference) {
+        members.forEach(SimulatedProcess::crash);
+        members.forEach(member ->
+                restoreCopy(member, member.equals(members.getLast()) ? entry -> entry : difference::editEntry));
+    }
+
     private void restoreAllCopies(UnaryOperator<EncodedEntry> entryEditor) {
         members.forEach(SimulatedProcess::crash);
         members.forEach(member -> restoreCopy(member, entryEditor));
@@ -163,6 +256,17 @@ class RestoredEarlyLogTest {
 
     /** Applies {@code entryEditor} to one entry of the last chunk but one. */
     private void restoreCopy(SimulatedProcess member, UnaryOperator<EncodedEntry> entryEditor) {
+        rewriteCopy(member, (isEdited, entry) -> {
+            if (!isEdited) {
+                return entry;
+            }
+            editedTime = ((LogEntry.Segment) entry.entry()).from();
+            return entryEditor.apply(entry);
+        });
+    }
+
+    /** {@code entryEditor} takes whether an entry is at {@link #EDITED_OFFSET} of the last chunk but one, and that entry. */
+    private void rewriteCopy(SimulatedProcess member, BiFunction<Boolean, EncodedEntry, EncodedEntry> entryEditor) {
         SimulatedProcess host = world.addProcess("backup-of-" + member.getName(), IngestCluster.HOME);
         host.restoreDisk(member.getDisk().copy());
         Storage storage = host.start().storage();
@@ -172,7 +276,7 @@ class RestoredEarlyLogTest {
         for (String path : paths) {
             boolean isReplaced = path.equals(paths.get(paths.size() - 2));
             EarlyChunks.rewriteChunk(
-                    storage, path, (offset, entry) -> isReplaced && offset == 5 ? entryEditor.apply(entry) : entry);
+                    storage, path, (offset, entry) -> entryEditor.apply(isReplaced && offset == EDITED_OFFSET, entry));
         }
         Storage.File marker = storage.open(RestoreMarkers.DIRECTORY + "/1");
         marker.sync(marker::close);

@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.storage.RestoreMarkers;
 import org.australis.core.storage.SyncedRange;
+import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.source.LogOutline;
@@ -22,6 +25,8 @@ final class ChunkDirectory {
 
     private static final String SUFFIX = ".log";
     private static final String TEMPORARY_SUFFIX = ".tmp";
+    private static final Pattern DISPUTED_FILE_NAME =
+            Pattern.compile("[0-9]{19}\\.log\\.disputed-([0-9]{1,18})-([0-9]{1,18})\\.[a-z]+");
 
     private final Storage storage;
     private final String path;
@@ -214,6 +219,34 @@ final class ChunkDirectory {
                 AustralisException.corrupt(evidence + ", so a later term may have replaced them"));
     }
 
+    /**
+     * Takes the entries of {@code chunk} in {@code indexes} out of use, and marks the copy as unrepaired. The name of the former file
+     * records {@code indexes} for the holders that compare their logs later.
+     */
+    void discardDisputedEntries(Chunk chunk, Span indexes) {
+        SpanSet omittedIndexes = new SpanSet();
+        omittedIndexes.add(indexes.from(), indexes.to());
+        List<Chunk> runs = copyRuns(chunk, omittedIndexes);
+        UnrepairedFiles.addFile(
+                storage,
+                chunk.getPath(),
+                chunk.getPath() + ".disputed-" + indexes.from() + "-" + indexes.to(),
+                AustralisException.corrupt("the restored holders have different entries from index " + indexes.from()
+                        + " to " + (indexes.to() - 1) + ", and nothing tells which were committed"));
+        for (Chunk run : adoptRuns(runs)) {
+            run.sync(() -> {});
+            run.unload();
+        }
+    }
+
+    List<Span> listDisputedIndexes() {
+        return storage.list(path).stream()
+                .map(DISPUTED_FILE_NAME::matcher)
+                .filter(Matcher::matches)
+                .map(name -> new Span(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+                .toList();
+    }
+
     /** Only a file-by-file copy has such chunks. */
     private void removeReplacedChunks(
             List<Chunk> chunks, long checkpointIndex, Predicate<LogEntry.Segment> isInCheckpoint) {
@@ -231,12 +264,18 @@ final class ChunkDirectory {
     }
 
     private List<Chunk> splitChunk(Chunk chunk, AustralisException damage, SpanSet omittedIndexes) {
+        List<Chunk> runs = copyRuns(chunk, omittedIndexes);
+        RecordFile.quarantineFile(storage, chunk.getPath(), damage);
+        return adoptRuns(runs);
+    }
+
+    /** Copies the other intact entries to temporary files, and unloads {@code chunk}. */
+    private List<Chunk> copyRuns(Chunk chunk, SpanSet omittedIndexes) {
         ChunkSalvage salvage = createSalvage(chunk.getPath(), chunk.getEndIndex() - 1);
         salvage.omitEntries(omittedIndexes);
         List<Chunk> runs = salvage.copyRuns(chunk.getFirstIndex(), chunk.getPriorRowsEnd(), chunk.computeRowsEnd());
         chunk.unload();
-        RecordFile.quarantineFile(storage, chunk.getPath(), damage);
-        return adoptRuns(runs);
+        return runs;
     }
 
     /** Takes a chunk out of use whose entries cannot be replayed, because the log lacks their predecessor. */

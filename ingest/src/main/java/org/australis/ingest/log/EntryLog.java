@@ -22,6 +22,7 @@ import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.SyncedRange;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.source.LogOutline;
 import org.jspecify.annotations.Nullable;
@@ -370,6 +371,11 @@ public final class EntryLog {
     /** Returns the chunks that a restored copy must check before it uses this log, whose terms are those of {@code outline}. */
     public UnprovenChunks findUnprovenChunks(LogOutline outline) {
         return new UnprovenChunks(directory, List.copyOf(chunks.values()), outline);
+    }
+
+    /** See {@link ChunkDirectory#discardDisputedEntries}. */
+    public List<Span> listDisputedIndexes() {
+        return directory.listDisputedIndexes();
     }
 
     int getChunkCount() {

@@ -95,6 +95,11 @@ public final class UnprovenChunks {
         directory.discardReplacedChunk(chunk, evidence);
     }
 
+    /** See {@link ChunkDirectory#discardDisputedEntries}. The log must be opened again afterwards. */
+    public void discardDisputedEntries(Chunk chunk, Span indexes) {
+        directory.discardDisputedEntries(chunk, indexes);
+    }
+
     /** Records that the check need not be repeated until the next restore. */
     public void markChecked() {
         if (needsCheck) {

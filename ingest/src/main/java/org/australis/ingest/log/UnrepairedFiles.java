@@ -37,9 +37,14 @@ public final class UnrepairedFiles {
 
     /** Renames a damaged file and returns its new path. */
     public static String addFile(Storage storage, String path, AustralisException cause) {
-        LOG.error("Renaming {} to {}{}: {}", path, path, SUFFIX, cause.getMessage());
-        storage.rename(path, path + SUFFIX, () -> {});
-        return path + SUFFIX;
+        return addFile(storage, path, path, cause);
+    }
+
+    /** Like the other overload, but the new path begins with {@code targetPrefix}. */
+    static String addFile(Storage storage, String path, String targetPrefix, AustralisException cause) {
+        LOG.error("Renaming {} to {}{}: {}", path, targetPrefix, SUFFIX, cause.getMessage());
+        storage.rename(path, targetPrefix + SUFFIX, () -> {});
+        return targetPrefix + SUFFIX;
     }
 
     public boolean isEmpty() {

@@ -3,8 +3,11 @@ package org.australis.ingest.replication;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
 import org.australis.core.wire.WireWriter;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.LogEntry;
@@ -16,23 +19,32 @@ import org.australis.protocol.source.LogOutline;
  * The entries that a holder has in a range of indexes.
  *
  * @param isChecked false while the holder's own {@link RestoredLogCheck} runs
+ * @param disputedIndexes the ranges that the holder has taken out of use, because it and another one had different entries there
  */
-public record EntryChecksums(List<Entry> entries, boolean isChecked) {
+public record EntryChecksums(List<Entry> entries, boolean isChecked, List<Span> disputedIndexes) {
     public static final RpcMethod<Request, EntryChecksums> FETCH =
             new RpcMethod<>("ingest_fetch_checksums", Request.class, EntryChecksums.class);
 
     /** Asks for those entries in {@code [firstIndex, endIndex)} that have the terms of {@code outline}. */
     public record Request(PartitionId id, long firstIndex, long endIndex, LogOutline outline) {}
 
-    /** {@code checksum} covers the streams, the span and the digest of the rows. */
-    public record Entry(long index, long checksum, int rowCount) {
+    /** {@code checksum} covers the streams, the span and the digest of the rows. Only a segment has {@code streamRanges}. */
+    public record Entry(long index, long checksum, List<Span> streamRanges, long from, long to) {
         static Entry describe(long index, LogEntry entry) {
             WireWriter writer = new WireWriter();
             entry.write(writer);
             CRC32C checksum = new CRC32C();
             checksum.update(writer.toByteArray());
-            return new Entry(
-                    index, checksum.getValue(), entry instanceof LogEntry.Segment segment ? segment.rowCount() : 0);
+            if (!(entry instanceof LogEntry.Segment segment)) {
+                return new Entry(index, checksum.getValue(), List.of(), 0, 0);
+            }
+            SpanSet streams = new SpanSet();
+            segment.streams().stream().forEach(stream -> streams.add(stream, stream + 1L));
+            return new Entry(index, checksum.getValue(), streams.toList(), segment.from(), segment.to());
+        }
+
+        LongStream listStreams() {
+            return streamRanges.stream().flatMapToLong(range -> LongStream.range(range.from(), range.to()));
         }
     }
 
@@ -46,7 +58,8 @@ public record EntryChecksums(List<Entry> entries, boolean isChecked) {
                 Math.min(request.endIndex(), commonEndIndex),
                 new ArrayList<>(),
                 result);
-        return result.thenApply(entries -> new EntryChecksums(entries, isChecked));
+        return result.thenApply(
+                entries -> new EntryChecksums(entries, isChecked, store.getLog().listDisputedIndexes()));
     }
 
     private static void collectEntries(

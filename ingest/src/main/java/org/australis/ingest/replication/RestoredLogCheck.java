@@ -1,14 +1,17 @@
 package org.australis.ingest.replication;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.core.io.Futures;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
 import org.australis.ingest.log.Chunk;
 import org.australis.ingest.log.UnprovenChunks;
 import org.australis.ingest.store.PartitionStore;
@@ -27,12 +30,25 @@ public final class RestoredLogCheck {
     private final PartitionStore store;
     private final UnprovenChunks unprovenChunks;
     private final Supplier<PartitionEntry> entrySupplier;
-    private final List<Chunk> differingChunks = new ArrayList<>();
+
+    /** The chunks at whose indexes a checked holder has other entries. */
+    private final List<Chunk> replacedChunks = new ArrayList<>();
+
+    /** The chunks at whose indexes an unchecked holder has all of their spans and more. */
+    private final List<Chunk> subsetChunks = new ArrayList<>();
+
+    /** The indexes at which an unchecked holder has, or has had, other entries. */
+    private final SpanSet differingIndexes = new SpanSet();
 
     /** The chunks that no checked holder has. */
     private final List<Chunk> unconfirmedChunks;
 
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private int chunkIndex;
+    private long roundCount;
+    private boolean waitsForAllMembers = true;
+    private boolean hasSupersetChunk;
+    private boolean hasUndecidedChunk;
     private boolean hasReportedWait;
 
     public RestoredLogCheck(
@@ -53,21 +69,33 @@ public final class RestoredLogCheck {
 
     /** The future completes when each chunk has been compared. It does not fail. */
     public CompletableFuture<Void> start() {
-        compareChunk(0);
+        compareNextChunk();
         return completion;
     }
 
-    /** Stops waiting for the members that do not answer. */
+    /** Stops waiting for the members that do not answer. The remaining chunks are still compared with the other holders. */
     public void stopWaiting() {
-        completion.complete(null);
+        if (waitsForAllMembers) {
+            waitsForAllMembers = false;
+            // This abandons the current round, which may be waiting for such a member.
+            scheduleNextRound(++roundCount, 0);
+        }
     }
 
     /** Takes the replaced chunks out of use or records that there are none, and closes the store. Call it after the completion. */
     public void applyResult() {
         try {
-            if (!differingChunks.isEmpty()) {
-                differingChunks.forEach(
-                        chunk -> unprovenChunks.discardChunk(chunk, "another holder has other entries"));
+            // The replaced entries as a whole have only spans of the committed ones, or the checkpoint would contradict
+            // them.
+            // That does not hold for each of several chunks.
+            boolean isDisputed = hasUndecidedChunk || (hasSupersetChunk && !subsetChunks.isEmpty());
+            if (isDisputed) {
+                unprovenChunks.getChunks().forEach(this::discardDifferingEntries);
+            } else {
+                replacedChunks.addAll(subsetChunks);
+            }
+            if (isDisputed || !replacedChunks.isEmpty()) {
+                replacedChunks.forEach(chunk -> unprovenChunks.discardChunk(chunk, "another holder has other entries"));
             } else if (!unconfirmedChunks.isEmpty() && lacksCommittedSpan()) {
                 unconfirmedChunks.forEach(
                         chunk -> unprovenChunks.discardChunk(chunk, "no entry has a span that the checkpoint covers"));
@@ -79,20 +107,27 @@ public final class RestoredLogCheck {
         }
     }
 
+    private void discardDifferingEntries(Chunk chunk) {
+        List<Span> indexes = differingIndexes.intersect(chunk.getFirstIndex(), chunk.getEndIndex());
+        if (!indexes.isEmpty()) {
+            unprovenChunks.discardDisputedEntries(
+                    chunk, new Span(indexes.getFirst().from(), indexes.getLast().to()));
+        }
+    }
+
     private boolean lacksCommittedSpan() {
         return unprovenChunks.lacksCommittedSpan(store.getCommitted().getStreams().stream()
                 .map(stream -> stream.getCoverage().intersect(stream.getFirstRowTime(), stream.getRowsEnd()))
                 .toList());
     }
 
-    private void compareChunk(int chunkIndex) {
+    private void compareNextChunk() {
         List<Chunk> chunks = unprovenChunks.getChunks();
         if (chunkIndex == chunks.size()) {
             completion.complete(null);
-        }
-        if (completion.isDone()) {
             return;
         }
+        long roundNumber = ++roundCount;
         Chunk chunk = chunks.get(chunkIndex);
         PartitionEntry entry = entrySupplier.get();
         EntryChecksums.Request request = new EntryChecksums.Request(
@@ -102,7 +137,8 @@ public final class RestoredLogCheck {
                 store.getLogged().getOutline());
         Map<String, EntryChecksums> answers = new HashMap<>();
         CompletableFuture<?> round = Futures.collectAll(entry.listHolders().stream()
-                .filter(node -> !node.equals(endpoint.name()))
+                .filter(node -> !node.equals(endpoint.name())
+                        && (waitsForAllMembers || endpoint.messenger().isResponsive(node)))
                 .map(node -> endpoint.rpc()
                         .call(
                                 node,
@@ -112,29 +148,47 @@ public final class RestoredLogCheck {
                         .handle((answer, error) -> error == null && answers.put(node, answer) == null))
                 .toList());
         Futures.addCallbacks(
-                round.thenCompose(_ -> EntryChecksums.read(store, request, false)),
+                round.thenAccept(_ -> requireCurrentRound(roundNumber))
+                        .thenCompose(_ -> EntryChecksums.read(store, request, false)),
                 own -> {
-                    answers.put(endpoint.name(), own);
-                    if (tryJudgeChunk(chunk, own, answers, entry)) {
-                        endpoint.scheduler().execute(() -> compareChunk(chunkIndex + 1));
+                    if (roundNumber == roundCount && tryJudgeChunk(chunk, own, answers, entry)) {
+                        chunkIndex++;
+                        scheduleNextRound(roundNumber, 0);
                     } else {
-                        endpoint.scheduler()
-                                .schedule(endpoint.timeouts().retryIntervalNanos(), () -> compareChunk(chunkIndex));
+                        scheduleNextRound(roundNumber, endpoint.timeouts().retryIntervalNanos());
                     }
                 },
-                _ -> endpoint.scheduler()
-                        .schedule(endpoint.timeouts().retryIntervalNanos(), () -> compareChunk(chunkIndex)));
+                _ -> scheduleNextRound(roundNumber, endpoint.timeouts().retryIntervalNanos()));
     }
 
+    /** The store may have been closed since an abandoned round began. */
+    private void requireCurrentRound(long roundNumber) {
+        if (roundNumber != roundCount) {
+            throw new CancellationException("round " + roundNumber + " has been abandoned");
+        }
+    }
+
+    private void scheduleNextRound(long roundNumber, long delayNanos) {
+        endpoint.scheduler().schedule(delayNanos, () -> {
+            if (roundNumber == roundCount) {
+                compareNextChunk();
+            }
+        });
+    }
+
+    /** {@code answers} are those of the other holders. */
     private boolean tryJudgeChunk(
             Chunk chunk, EntryChecksums own, Map<String, EntryChecksums> answers, PartitionEntry entry) {
-        if (answers.values().stream().anyMatch(answer -> supersedesEntries(answer, own))) {
-            differingChunks.add(chunk);
-        } else if (answers.values().stream()
-                .anyMatch(answer -> answer.isChecked()
-                        && answer.entries().size() >= own.entries().size())) {
+        List<EntryChecksums> checkedAnswers =
+                answers.values().stream().filter(EntryChecksums::isChecked).toList();
+        if (checkedAnswers.stream().anyMatch(answer -> !new EntryDifference(own, answer).isEmpty())) {
+            replacedChunks.add(chunk);
+        } else if (checkedAnswers.stream()
+                .anyMatch(answer -> answer.entries().size() >= own.entries().size())) {
             unconfirmedChunks.remove(chunk);
-        } else if (!answers.keySet().containsAll(entry.members())) {
+        } else if (waitsForAllMembers
+                && !entry.members().stream()
+                        .allMatch(node -> node.equals(endpoint.name()) || answers.containsKey(node))) {
             if (!hasReportedWait) {
                 hasReportedWait = true;
                 LOG.warn(
@@ -143,21 +197,33 @@ public final class RestoredLogCheck {
                         entry.members());
             }
             return false;
+        } else {
+            recordDifferences(chunk, own, answers.values());
         }
         return true;
     }
 
-    /** Of two unchecked chunks, the replaced one has only spans that the other has too, or the checkpoint would contradict it. */
-    private static boolean supersedesEntries(EntryChecksums other, EntryChecksums own) {
-        Map<Long, EntryChecksums.Entry> ownByIndex = new HashMap<>();
-        own.entries().forEach(entry -> ownByIndex.put(entry.index(), entry));
-        boolean differs = false;
-        long extraRowCount = 0;
-        for (EntryChecksums.Entry entry : other.entries()) {
-            EntryChecksums.Entry ownEntry = Objects.requireNonNullElse(ownByIndex.get(entry.index()), entry);
-            differs |= !ownEntry.equals(entry);
-            extraRowCount += entry.rowCount() - ownEntry.rowCount();
+    private void recordDifferences(Chunk chunk, EntryChecksums own, Collection<EntryChecksums> answers) {
+        List<EntryDifference> differences = answers.stream()
+                .map(answer -> new EntryDifference(own, answer))
+                .filter(difference -> !difference.isEmpty())
+                .toList();
+        differences.stream()
+                .flatMapToLong(EntryDifference::getIndexes)
+                .forEach(index -> differingIndexes.add(index, index + 1));
+        if (differences.stream().anyMatch(EntryDifference::isOwnSubset)) {
+            subsetChunks.add(chunk);
+        } else if (!differences.isEmpty()) {
+            hasSupersetChunk = true;
+            hasUndecidedChunk |= !differences.stream().allMatch(EntryDifference::isOwnSuperset);
         }
-        return differs && (other.isChecked() || extraRowCount >= 0);
+        for (EntryChecksums answer : answers) {
+            for (Span indexes : answer.disputedIndexes()) {
+                long firstIndex = Math.max(indexes.from(), chunk.getFirstIndex());
+                long endIndex = Math.min(indexes.to(), chunk.getEndIndex());
+                differingIndexes.add(firstIndex, endIndex);
+                hasUndecidedChunk |= firstIndex < endIndex;
+            }
+        }
     }
 }
