@@ -16,7 +16,7 @@ A version has read a prefix of each table's streams. `StreamCountSearch` finds i
 2. A stream whose committed frontier is before the record's end was not read, and neither was a later one.
 3. For each other candidate, the largest first, a *trial* repair computes the record from the retained input. No replica copies a trial.
 4. A trial that differs from an intact block is excluded. So is one that does not give the digest in the replica's checkpoint, if the intact blocks and the trial cover all output. One that does give it is proven.
-5. Without a proof, the remaining candidates must have equal rows in the damaged spans. A trial that fails counts as different.
+5. Without a proof, only the times are recomputed at which the remaining candidates have equal rows. A trial that fails counts as different at all times.
 
 A replica that has lost its checkpoint now keeps the blocks after its first damaged one, which step 4 needs.
 
@@ -33,10 +33,15 @@ Both streams have the same membership version, since no query runs at their crea
 After the upgrade, every replica of q loses its disk. A has delivered the row, and B has not. Any recomputation changes the stable record in one of them,
 so the reader gets the error that names the gap. 
 
-**Open, and fixable.** If two candidates differ anywhere, all damaged spans stay gaps, also the times at which their rows are equal. A reviewer, a model, found that.
-The search would have to return the spans on which all candidates agree. `RecomputedRecordTest.rowsBeforeTheFirstDifferenceOfTheCandidatesAreRecomputed` is expected to fail.
+## One differing row made all spans gaps
+
+A reviewer, a model, found that: the candidates were compared by one digest per damaged span. `OutputDigests` now has up to 1,024 buckets of result time, and each run of equal buckets with rows gets a repair, eight at a time.
+When those are done, another search divides the rest into shorter buckets, until no equal bucket has rows. That costs the trials again.
+
+Equal rows stay in the gap if they share a result time with differing ones, or if each of more than 512 buckets differs. A digest per row was rejected, since its memory and the number of repairs would have no bound.
 
 **Limit of the proof.** Step 2 assumes that the ingest log has lost no committed span. If it has, step 4 still excludes a wrong candidate while the digest is intact.
 
 **Tests.** In `RecomputedRecordTest`: `lostFirstBlockIsRecomputedWithoutALaterStream`, `lostBlockOfAQueryThatAnEarlierReleaseDroppedIsRecomputed` with its variant `BesideAnotherStream`, `digestDecides...`, `intactBlocksDecide...` and
 `erasedRecordOfAnEarlierReleaseIsRecomputedIfTheOtherStreamChangesNoRow`. `erasedRecordOfAnEarlierReleaseIsAGapIfNothingTellsItsStreams` runs a history of each kind, and requires the error.
+`rowsBeforeTheFirstDifferenceOfTheCandidatesAreRecomputed`, `onlyTheRowsOnWhichTheCandidatesDifferAreGaps` and `OutputDigestsTest` cover the buckets. `erasedRecordOfAnEarlierReleaseIsRecomputedAlthoughNothingTellsItsStreams` is expected to fail.

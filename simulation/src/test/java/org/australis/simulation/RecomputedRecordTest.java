@@ -6,6 +6,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.australis.catalog.ReplicatedCatalog;
@@ -160,13 +161,56 @@ class RecomputedRecordTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N248", withExceptions = AssertionError.class)
     void rowsBeforeTheFirstDifferenceOfTheCandidatesAreRecomputed() {
         List<String> expectedValues = dropQueryBesideSecondStream(true, false, new ScriptedCluster.Reading(50, 0));
 
         eraseRecordNodes();
 
         assertThat(readRecordToItsEnd().formatStableValues()).isEqualTo(expectedValues.subList(0, 25));
+    }
+
+    /** The candidates differ in every third window, which leaves more spans than may be repaired at once. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyTheRowsOnWhichTheCandidatesDifferAreGaps(boolean isReadByQuery) {
+        List<String> expectedValues = dropQueryBesideSecondStream(
+                isReadByQuery,
+                false,
+                IntStream.range(0, 10)
+                        .mapToObj(index -> new ScriptedCluster.Reading(6 * index, 0))
+                        .toArray(ScriptedCluster.Reading[]::new));
+
+        eraseRecordNodes();
+
+        List<String> values = new ArrayList<>();
+        long from = readGapEnd();
+        for (int gapCount = 1; gapCount <= 10; gapCount++) {
+            RecordReader reader = script.subscribe("q", from);
+            script.world.runUntil(() -> !reader.getFailure().isEmpty(), 120 * SECOND);
+            values.addAll(reader.formatStableValues());
+            if (gapCount < 10) {
+                from = parseGapEnd(reader.getFailure());
+            } else {
+                assertThat(reader.getFailure()).isEqualTo("query q was dropped");
+            }
+        }
+        assertThat(values)
+                .isEqualTo(IntStream.range(0, 30)
+                        .filter(window -> window % 3 != 0)
+                        .mapToObj(expectedValues::get)
+                        .toList());
+        script.world.runFor(60 * SECOND);
+        assertThat(listRepairs()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N248", withExceptions = AssertionError.class)
+    void erasedRecordOfAnEarlierReleaseIsRecomputedAlthoughNothingTellsItsStreams() {
+        List<String> expectedValues = dropQueryBesideSecondStream(true, false, new ScriptedCluster.Reading(0, 0));
+
+        eraseRecordNodes();
+
+        assertThat(readRecordToItsEnd().formatStableValues()).isEqualTo(expectedValues);
     }
 
     /** Both histories leave the same catalog and input, and have delivered different rows. */
@@ -324,7 +368,10 @@ class RecomputedRecordTest {
     private long readGapEnd() {
         RecordReader reader = script.subscribe("q", BEGINNING);
         script.world.runUntil(() -> !reader.getFailure().isEmpty(), 60 * SECOND);
-        String failure = reader.getFailure();
+        return parseGapEnd(reader.getFailure());
+    }
+
+    private static long parseGapEnd(String failure) {
         assertThat(failure).containsPattern("has a gap.*retained from 1970");
         return Timestamps.fromInstant(Instant.parse(failure.substring(failure.lastIndexOf(' ') + 1)));
     }

@@ -1,13 +1,10 @@
 package org.australis.node.admin;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.VersionSpan;
-import org.australis.core.batch.RowHash;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -27,8 +24,8 @@ final class RecordComparison {
         PROVEN
     }
 
-    /** {@code digestsByDamagedSpan} describes the output of the trial. */
-    record Result(Verdict verdict, Map<Span, Long> digestsByDamagedSpan) {}
+    /** {@code damagedDigests} describes the output of the trial in the damaged spans from {@code trialFrom} on. */
+    record Result(Verdict verdict, long trialFrom, OutputDigests damagedDigests) {}
 
     private final Endpoint endpoint;
     private final QueryEntry version;
@@ -44,7 +41,7 @@ final class RecordComparison {
     /** Between two consecutive ones, the record and the trial each have all output or none. */
     private final TreeSet<Long> boundaries = new TreeSet<>();
 
-    private final Map<Span, Long> digestsByDamagedSpan = new HashMap<>();
+    private final OutputDigests damagedDigests = new OutputDigests();
     private long digest;
     private boolean isDigestComplete;
     private boolean hasDifferentBlock;
@@ -82,7 +79,8 @@ final class RecordComparison {
             Verdict verdict = hasDifferentBlock || (isDigestComplete && digest != stored.digest())
                     ? Verdict.CONTRADICTED
                     : isDigestComplete ? Verdict.PROVEN : Verdict.POSSIBLE;
-            return CompletableFuture.completedFuture(new Result(verdict, digestsByDamagedSpan));
+            return CompletableFuture.completedFuture(
+                    new Result(verdict, trial.span().from(), damagedDigests));
         }
         Span span = new Span(from, boundaries.higher(from));
         return compareSpan(span).thenComposeAsync(_ -> compareFrom(span.to()), endpoint.scheduler()::execute);
@@ -93,11 +91,12 @@ final class RecordComparison {
                 .anyMatch(damage -> damage.from() <= span.from() && span.from() < damage.to());
         boolean isInTrialRecord = span.from() >= trial.span().from();
         if (!isDamaged && span.from() >= stored.logSpan().from()) {
-            return readDigest(version, span).thenCompose(storedDigest -> {
-                addDigest(span, storedDigest);
+            return readDigests(version, span).thenCompose(storedDigests -> {
+                addDigest(span, storedDigests.computeSum());
                 return isInTrialRecord
-                        ? readDigest(trial, span)
-                                .thenAccept(trialDigest -> hasDifferentBlock = !trialDigest.equals(storedDigest))
+                        ? readDigests(trial, span)
+                                .thenAccept(trialDigests ->
+                                        hasDifferentBlock = trialDigests.computeSum() != storedDigests.computeSum())
                         : CompletableFuture.completedFuture(null);
             });
         }
@@ -105,10 +104,10 @@ final class RecordComparison {
             isDigestComplete = false;
             return CompletableFuture.completedFuture(null);
         }
-        return readDigest(trial, span).thenAccept(trialDigest -> {
-            addDigest(span, trialDigest);
+        return readDigests(trial, span).thenAccept(trialDigests -> {
+            addDigest(span, trialDigests.computeSum());
             if (isDamaged && isInTrialRecord) {
-                digestsByDamagedSpan.put(span, trialDigest);
+                damagedDigests.addAll(trialDigests);
             }
         });
     }
@@ -118,34 +117,35 @@ final class RecordComparison {
     }
 
     /** {@code span} may include logged output that is outside the record of {@code entry}. */
-    private CompletableFuture<Long> readDigest(QueryEntry entry, Span span) {
+    private CompletableFuture<OutputDigests> readDigests(QueryEntry entry, Span span) {
         RecordReader reader = new RecordReader(
                 endpoint, List.of(entry.withStart(Timestamps.BEGINNING).withSpan(VersionSpan.UNLIMITED)), span, 1);
-        CompletableFuture<Long> result = new CompletableFuture<>();
-        addSteps(reader, span.to(), 0, result);
+        CompletableFuture<OutputDigests> result = new CompletableFuture<>();
+        addSteps(reader, span.to(), new OutputDigests(), result);
         return result.whenComplete((_, _) -> reader.close());
     }
 
-    private void addSteps(RecordReader reader, long end, long priorDigest, CompletableFuture<Long> result) {
+    private void addSteps(
+            RecordReader reader, long end, OutputDigests digests, CompletableFuture<OutputDigests> result) {
         Futures.addCallbacks(
                 reader.readStep()
                         .thenCompose(step -> endpoint.scheduler()
-                                .offload(() -> priorDigest + computeDigest(step))
-                                .thenAccept(sum -> {
+                                .offload(() -> computeDigests(step))
+                                .thenAccept(stepDigests -> {
+                                    digests.addAll(stepDigests);
                                     if (step.to() == end) {
-                                        result.complete(sum);
+                                        result.complete(digests);
                                     } else {
-                                        addSteps(reader, end, sum, result);
+                                        addSteps(reader, end, digests, result);
                                     }
                                 })),
                 _ -> {},
                 result::completeExceptionally);
     }
 
-    private static long computeDigest(RecordReader.Step step) {
-        return step.segments().stream()
-                .flatMap(segment -> segment.decodeParts().stream())
-                .mapToLong(RowHash::computeDigest)
-                .sum();
+    private static OutputDigests computeDigests(RecordReader.Step step) {
+        OutputDigests digests = new OutputDigests();
+        step.segments().forEach(segment -> segment.decodeParts().forEach(digests::addRows));
+        return digests;
     }
 }

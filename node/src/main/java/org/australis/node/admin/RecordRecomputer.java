@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
 public final class RecordRecomputer implements LostRecordHandler {
     private static final Logger LOG = LoggerFactory.getLogger(RecordRecomputer.class);
 
+    /** A {@link StreamCountSearch} can determine hundreds of spans, and each needs a repair of its own. */
+    private static final int MAX_PARTIAL_REPAIR_COUNT = 8;
+
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final DraftCommitter committer;
@@ -57,14 +60,21 @@ public final class RecordRecomputer implements LostRecordHandler {
         }
         if (span != null) {
             StreamCountSearch search = findOrStartSearch(version, stored);
-            List<Integer> streamCounts = search.getStreamCounts();
-            if (streamCounts != null) {
-                tryCommit(
-                        version,
-                        draft -> putRepair(draft, version, lostSpan, new RepairStreamsEntry(streamCounts, false)));
-            }
-            if (streamCounts != null || !search.isFinished()) {
+            if (!search.isFinished()) {
                 return span.from();
+            }
+            List<Integer> streamCounts = search.getStreamCounts();
+            for (Span determinedSpan : search.listDeterminedSpans(lostSpan)) {
+                Span part = findRecomputableSpan(new CatalogDraft(catalog.getSnapshot()), version, determinedSpan);
+                if (streamCounts != null && part != null) {
+                    if (version.listRepairs(catalog.getSnapshot()).size() < MAX_PARTIAL_REPAIR_COUNT) {
+                        tryCommit(
+                                version,
+                                draft -> putRepair(
+                                        draft, version, determinedSpan, new RepairStreamsEntry(streamCounts, false)));
+                    }
+                    return part.from();
+                }
             }
         }
         // A later version serves the output after the boundary.

@@ -17,6 +17,8 @@ import org.australis.catalog.metadata.RepairStreamsEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.LostRecordHandler.StoredRecord;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.streams.PartitionCaller;
@@ -28,8 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds which streams a version has read, if the release that stopped it has not stored that. It runs one trial repair for each
- * candidate, until the record's digest proves one. Without that proof, all candidates that the record allows must have the same output in
- * its damaged spans. See journal/bugs/N248-repair-with-later-stream.md.
+ * candidate, until the record's digest proves one. Without that proof, only those spans are recomputed in which all candidates that the
+ * record allows have the same output. See journal/bugs/N248-repair-with-later-stream.md.
  */
 final class StreamCountSearch {
     private static final Logger LOG = LoggerFactory.getLogger(StreamCountSearch.class);
@@ -43,10 +45,16 @@ final class StreamCountSearch {
     /** The first candidate that the record allows, with its output. */
     private @Nullable List<Integer> possibleCounts;
 
-    private Map<Span, Long> possibleDigests = Map.of();
+    private OutputDigests possibleDigests = new OutputDigests();
 
-    /** Whether another candidate has other or unknown output, so that only a proof can decide. */
-    private boolean isAmbiguous;
+    /** The times at which another candidate has other or unknown output, so that only a proof can decide. */
+    private final SpanSet ambiguousSpans = new SpanSet();
+
+    /** The times for which {@link #streamCounts} is known to give the record's output. */
+    private final SpanSet determinedSpans = new SpanSet();
+
+    /** The latest start of a possible trial. A later trial begins later if input has been trimmed meanwhile. */
+    private long comparedFrom = Timestamps.BEGINNING;
 
     private @Nullable List<Integer> streamCounts;
     private boolean isFinished;
@@ -71,6 +79,7 @@ final class StreamCountSearch {
         StreamCountCandidates allCandidates = new StreamCountCandidates(snapshot, version, end, (_, _) -> true);
         if (allCandidates.findCandidate(1) == null) {
             streamCounts = allCandidates.findCandidate(0);
+            determinedSpans.add(Timestamps.BEGINNING, Timestamps.END);
             isFinished = true;
             return;
         }
@@ -87,9 +96,32 @@ final class StreamCountSearch {
                         0));
     }
 
-    /** Returns false if the record has changed, or if the search has met an error and must be repeated. */
+    /**
+     * Returns false if the search has met an error or the record has changed, except while the determined spans are being repaired. The
+     * search that follows their repair compares the remaining spans in shorter buckets.
+     */
     boolean isValidFor(StoredRecord currentRecord) {
-        return !isCancelled && stored.equals(currentRecord);
+        boolean hasDeterminedDamage = currentRecord.damagedSpans().stream()
+                .anyMatch(span -> !listDeterminedSpans(span).isEmpty());
+        return !isCancelled
+                && (stored.equals(currentRecord)
+                        || (hasDeterminedDamage
+                                && removeDeterminedSpans(stored).equals(removeDeterminedSpans(currentRecord))));
+    }
+
+    private StoredRecord removeDeterminedSpans(StoredRecord storedRecord) {
+        return new StoredRecord(
+                storedRecord.logSpan(),
+                storedRecord.damagedSpans().stream()
+                        .flatMap(span -> determinedSpans.findGaps(span.from(), span.to()).stream())
+                        .toList(),
+                storedRecord.digest(),
+                storedRecord.digestEnd());
+    }
+
+    /** Returns the parts of {@code span} that a repair with {@link #getStreamCounts} may recompute. */
+    List<Span> listDeterminedSpans(Span span) {
+        return determinedSpans.intersect(span.from(), span.to());
     }
 
     void cancel() {
@@ -100,7 +132,7 @@ final class StreamCountSearch {
         return isFinished;
     }
 
-    /** Returns the count for each scan, or null while the search runs and if nothing decides it. */
+    /** Returns the count for each scan, or null while the search runs and if the record allows no candidate. */
     @Nullable
     List<Integer> getStreamCounts() {
         return streamCounts;
@@ -140,7 +172,7 @@ final class StreamCountSearch {
     private void testCandidate(StreamCountCandidates candidates, long index) {
         List<Integer> counts = candidates.findCandidate(index);
         if (counts == null) {
-            finishSearch(isAmbiguous ? null : possibleCounts);
+            finishSearch(possibleCounts, listUnambiguousSpans());
             return;
         }
         continueAfter(
@@ -149,7 +181,7 @@ final class StreamCountSearch {
                     if (trial.isEmpty()) {
                         testCandidate(candidates, index + 1);
                     } else if (hasFailed(trial.get())) {
-                        isAmbiguous = true;
+                        ambiguousSpans.add(Timestamps.BEGINNING, Timestamps.END);
                         continueAfter(deleteTrials(List.of(trial.get())), _ -> testCandidate(candidates, index + 1));
                     } else {
                         compareTrial(trial.get(), counts, candidates, index);
@@ -168,7 +200,7 @@ final class StreamCountSearch {
                     if (result.isEmpty()) {
                         testCandidate(candidates, index);
                     } else if (result.get().verdict() == RecordComparison.Verdict.PROVEN) {
-                        finishSearch(counts);
+                        finishSearch(counts, List.of(new Span(Timestamps.BEGINNING, Timestamps.END)));
                     } else {
                         recordResult(counts, result.get());
                         continueAfter(deleteTrials(List.of(trial)), _ -> testCandidate(candidates, index + 1));
@@ -182,22 +214,40 @@ final class StreamCountSearch {
         }
         if (possibleCounts == null) {
             possibleCounts = counts;
-            possibleDigests = result.digestsByDamagedSpan();
+            possibleDigests = result.damagedDigests();
         }
-        // A later trial has fewer spans if input has been trimmed meanwhile.
-        isAmbiguous |= !possibleDigests
-                .entrySet()
-                .containsAll(result.digestsByDamagedSpan().entrySet());
+        possibleDigests
+                .findDifferingSpans(result.damagedDigests())
+                .toList()
+                .forEach(span -> ambiguousSpans.add(span.from(), span.to()));
+        comparedFrom = Math.max(comparedFrom, result.trialFrom());
     }
 
-    private void finishSearch(@Nullable List<Integer> counts) {
+    /** A part without rows that adjoins an ambiguous time is left out, so that consecutive ambiguous rows make one gap. */
+    private List<Span> listUnambiguousSpans() {
+        SpanSet rowSpans = possibleDigests.findRowSpans();
+        return stored.damagedSpans().stream()
+                .flatMap(damage -> ambiguousSpans.findGaps(Math.max(damage.from(), comparedFrom), damage.to()).stream()
+                        .filter(span -> (span.from() == Math.max(damage.from(), comparedFrom)
+                                        && span.to() == damage.to())
+                                || !rowSpans.intersect(span.from(), span.to()).isEmpty()))
+                .toList();
+    }
+
+    private void finishSearch(@Nullable List<Integer> counts, List<Span> spans) {
         continueAfter(deleteTrials(listTrials(catalog.getSnapshot())), _ -> {
             streamCounts = counts;
             isFinished = true;
-            if (counts == null) {
+            if (counts != null) {
+                spans.forEach(span -> determinedSpans.add(span.from(), span.to()));
+            }
+            List<Span> gaps = removeDeterminedSpans(stored).damagedSpans().stream()
+                    .filter(span -> span.to() > comparedFrom)
+                    .toList();
+            if (!gaps.isEmpty()) {
                 LOG.error(
                         "Cannot recompute {} of query {}: its intact output does not determine which streams it has read",
-                        stored.damagedSpans(),
+                        gaps,
                         version.name());
             }
         });
