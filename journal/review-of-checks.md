@@ -351,6 +351,7 @@ Testers who did not write them, all models, compared each changed test with its 
 | N2602's test has `--from=boundary --on-overlap=continue` | It checks the record, which is stricter. **The original command is not tested.** |
 | The random replay of `PartitionReaderTest` | The same assertion. **It reaches no second read of a backlog.** |
 | N259's expected failure is replaced by `UncommittedRestartTest.repeatedInputGivesTentativeRowsWithoutAPrimary` | The former required an admission without a primary, which is unsafe. The latter checks the rows, with one stream and without a split. |
+| `RestoredEarlyLogTest.restoredMemberRepairsTheReplacedChunksOfTheOthers` has lost its case `OTHER_ROWS` | **Changed by the fix's author.** It required that the chunk with more rows wins, which is wrong when that is the replaced one, and the files do not tell. `onlyTheEntryOnWhichRestoredMembersDisagreeIsAnError` requires an error for that entry, and all other rows. |
 | U7's expected failure moved from `ChunkVersionTest` to `RestoredEarlyLogTest` | The hard case remains an expected failure. |
 
 ### The checks that 322e186d had weakened or lacked

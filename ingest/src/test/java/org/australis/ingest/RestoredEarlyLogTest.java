@@ -78,7 +78,6 @@ class RestoredEarlyLogTest {
         assertEveryMemberHasAllRows();
     }
 
-    /** The member that starts last finishes its comparison first, so the others no longer see its entry. */
     @ParameterizedTest
     @CsvSource({"OTHER_ROWS, 0", "OTHER_ROWS, 2", "MORE_ROWS, 0", "MORE_ROWS, 2"})
     void onlyTheEntryOnWhichRestoredMembersDisagreeIsAnError(Difference difference, int lateMemberIndex) {
@@ -124,6 +123,7 @@ class RestoredEarlyLogTest {
         }
     }
 
+    /** The member that returns afterwards has the replaced entry, and no other holder has one to compare it with. */
     @Test
     void forcedRecoveryComparesTheMembersThatAnswer() {
         restoreOneSoundCopy(Difference.OTHER_ROWS);
