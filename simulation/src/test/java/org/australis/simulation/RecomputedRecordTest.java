@@ -177,7 +177,7 @@ class RecomputedRecordTest {
                 isReadByQuery,
                 false,
                 IntStream.range(0, 10)
-                        .mapToObj(index -> new ScriptedCluster.Reading(6 * index, 0))
+                        .mapToObj(index -> new ScriptedCluster.Reading(6L * index, 0))
                         .toArray(ScriptedCluster.Reading[]::new));
 
         eraseRecordNodes();
