@@ -80,13 +80,25 @@ class UnknownInputTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N3002", withExceptions = AssertionError.class)
     void newSubscriptionWithoutAReplicaIsNeverStable() {
         RecordReader newReader = subscribeWithoutReplica();
 
         script.world.runFor(4 * SECOND);
 
-        assertThat(newReader.listStates()).doesNotContain(FeedState.STABLE);
+        assertThat(newReader.listStates()).isNotEmpty().doesNotContain(FeedState.STABLE);
+    }
+
+    @Test
+    void newSubscriptionWhoseOnlyReachableReplicaIsStalledIsNeverStable() {
+        script.createQuery("slow", "regions = 'r1,r3', max_delay = '10s'", "SELECT amount FROM readings");
+        sendLiveSeconds(0, 3, 1, 2);
+        script.world.getNetwork().isolate("r3");
+        script.world.runFor(20 * SECOND);
+        RecordReader newReader = script.subscribe("slow", 0);
+
+        script.world.runFor(4 * SECOND);
+
+        assertThat(newReader.listStates()).doesNotContain(FeedState.STABLE).endsWith(FeedState.STALLED);
     }
 
     private RecordReader subscribeWithoutReplica() {

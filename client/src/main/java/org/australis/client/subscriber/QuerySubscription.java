@@ -506,7 +506,7 @@ public final class QuerySubscription {
         boolean hasUndeliveredOutput = sequencer != null && sequencer.getStableFrontier() < frontier;
         boolean isBehind = stallDetector.checkBehind(
                 live != null && live.isProducerBehind(),
-                live != null && live.hasResponsiveReplica(),
+                live != null && live.hasProducingReplica(),
                 hasUndeliveredOutput || (live != null && live.hasStableBacklog()),
                 description.maxDelayNanos());
         statusTracker.recordBacklog(

@@ -97,7 +97,7 @@ final class StallDetector {
             FeedReceiver receiver, long maxDelayNanos, Supplier<MissingInput> absenceSupplier) {
         long overdueNanos = findOverdueNanos(maxDelayNanos);
         boolean hasOrigin = newestOriginNanos != OriginTimeline.NO_ORIGIN;
-        long timeoutNanos = hasOrigin || hasCaughtUp || receiver.hasResponsiveReplica()
+        long timeoutNanos = hasOrigin || hasCaughtUp || receiver.hasProducingReplica()
                 ? maxDelayNanos
                 : Math.min(maxDelayNanos, MAX_INITIAL_SILENCE_NANOS);
         boolean isOverdue = (hasOrigin ? newestOriginNanos : startNanos) < findOverdueNanos(timeoutNanos);
@@ -137,17 +137,20 @@ final class StallDetector {
      * @param hasBacklog whether stable output is known to exist that has not been delivered
      */
     boolean checkBehind(
-            boolean isProducerBehind, boolean hasResponsiveReplica, boolean hasBacklog, long maxDelayNanos) {
+            boolean isProducerBehind, boolean hasProducingReplica, boolean hasBacklog, long maxDelayNanos) {
         lastProducerCurrentNanos = isProducerBehind ? lastProducerCurrentNanos : clock.monotonicNanos();
         long overdueNanos = findOverdueNanos(maxDelayNanos);
-        hasCaughtUp |= deliveredOriginNanos >= overdueNanos || (hasResponsiveReplica && !hasBacklog);
-        if (!hasCaughtUp && hasBacklog && clock.monotonicNanos() - creationNanos >= INITIAL_BACKLOG_NANOS) {
+        hasCaughtUp |= deliveredOriginNanos >= overdueNanos || (hasProducingReplica && !hasBacklog);
+        // Before the first live output, nothing but a replica that gets input shows that no output is overdue.
+        boolean isUnconfirmed = deliveredOriginNanos == OriginTimeline.NO_ORIGIN && !hasProducingReplica;
+        if ((isUnconfirmed || (!hasCaughtUp && hasBacklog))
+                && clock.monotonicNanos() - creationNanos >= INITIAL_BACKLOG_NANOS) {
             return true;
         }
         if (newestOriginNanos != OriginTimeline.NO_ORIGIN) {
             return Math.min(outputEndOriginNanos, Math.max(creationNanos, deliveredOriginNanos)) < overdueNanos;
         }
-        if (lastBacklogNanos < overdueNanos && hasResponsiveReplica && !hasBacklog) {
+        if (lastBacklogNanos < overdueNanos && hasProducingReplica && !hasBacklog) {
             lastIdleNanos = clock.monotonicNanos();
         }
         return lastIdleNanos < overdueNanos

@@ -278,6 +278,11 @@ public final class FeedReceiver {
         return upstreams.stream().anyMatch(Upstream::isResponsive);
     }
 
+    /** Returns whether a replica answers, and reports neither a stall nor a failure. */
+    public boolean hasProducingReplica() {
+        return upstreams.stream().anyMatch(Upstream::isProducing);
+    }
+
     public boolean areAllReplicasResponsive() {
         return upstreams.stream().allMatch(Upstream::isResponsive);
     }

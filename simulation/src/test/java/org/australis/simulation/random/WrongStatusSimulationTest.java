@@ -38,7 +38,6 @@ class WrongStatusSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N2902", withExceptions = AssertionError.class)
     void subscriberThatIsCutOffBeforeItsFirstOutputIsNotStable() {
         List<FaultKind> splits = List.of(
                 FaultKind.PARTIAL_SPLIT,
