@@ -371,3 +371,9 @@ Testers who did not write them, all models, compared each changed test with its 
 | W11 | Four gaps | The spill and the expected alerts are replaced, and the rewrite during a wait is restored. `MixedLineageTest` and `OneWaySplitTest` have cases whose chains cross regions. |
 | W12 | The independent checks omitted faults and clients | **Open** as a check of the repository: the testers' scripts are not in it, and `backup` is not simulated. |
 | W13 | Budgets from 71 to 90%, `transient_alert`, `Freshness`, untested limits | The pinned runs at 90% require every budget, and the tentative values are checked. [Most limits](limits-tested.md) have a test. **Open:** the 5 s after a restart, and the limits that it lists as untested. |
+
+### A process that has just restarted
+
+| Change | Reason | Review |
+|---|---|---|
+| `Stall` counts the input of a restarted process from the first sample after its start, instead of the second | It required `stalled` at a moment when new input had arrived ([N992](bugs/N992-wrong-state-in-overlapping-faults.md)). The process must run, reach the subscriber and be active at the next sample. No bound changed. | Not yet reviewed |

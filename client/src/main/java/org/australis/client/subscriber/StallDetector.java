@@ -110,6 +110,8 @@ final class StallDetector {
                     ? clock.monotonicNanos()
                     : lastBacklogNanos;
         }
+        // Before the first output, the replicas announce all new input.
+        boolean canTimeOut = hasOrigin || (inputOriginNanos != OriginTimeline.NO_ORIGIN && receiver.isAtLiveFrontier());
         boolean wasStalled = !stallCause.isEmpty();
         List<MissingInput> report = Objects.requireNonNullElse(receiver.findReportedStall(absenceSupplier), stallCause);
         if (!report.isEmpty()) {
@@ -118,7 +120,7 @@ final class StallDetector {
             stallCause = isInputOverdue || receiver.areAllStalledOnSources() || (!hasOrigin && !stallCause.isEmpty())
                     ? report
                     : List.of();
-        } else if (!hasOrigin || !isOverdue || lastBacklogNanos >= overdueNanos || inputOriginNanos >= overdueNanos) {
+        } else if (!canTimeOut || !isOverdue || lastBacklogNanos >= overdueNanos || inputOriginNanos >= overdueNanos) {
             stallCause = List.of();
         } else if (stallCause.isEmpty()) {
             stallCause = List.of(absenceSupplier.get());
@@ -136,8 +138,7 @@ final class StallDetector {
      *
      * @param hasBacklog whether stable output is known to exist that has not been delivered
      */
-    boolean checkBehind(
-            boolean isProducerBehind, boolean hasProducingReplica, boolean hasBacklog, long maxDelayNanos) {
+    boolean checkBehind(boolean isProducerBehind, boolean hasProducingReplica, boolean hasBacklog, long maxDelayNanos) {
         lastProducerCurrentNanos = isProducerBehind ? lastProducerCurrentNanos : clock.monotonicNanos();
         long overdueNanos = findOverdueNanos(maxDelayNanos);
         hasCaughtUp |= deliveredOriginNanos >= overdueNanos || (hasProducingReplica && !hasBacklog);

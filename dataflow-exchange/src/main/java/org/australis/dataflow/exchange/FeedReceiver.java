@@ -248,6 +248,12 @@ public final class FeedReceiver {
         return upstreams.stream().anyMatch(upstream -> upstream.getStableFrontier() > feed.getStableFrontier());
     }
 
+    /** Returns whether the feed has all stable output, and would get the next segment of a replica. A feed that begins later would not. */
+    public boolean isAtLiveFrontier() {
+        return !hasStableBacklog()
+                && upstreams.stream().anyMatch(upstream -> upstream.getLiveFrontier() >= feed.getStableFrontier());
+    }
+
     /** Returns whether some replica gets input, and each that does is behind. */
     public boolean isProducerBehind() {
         return upstreams.stream()

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -77,15 +78,17 @@ final class Stall implements Invariant {
             if (query == null || now < startTime || now >= subscriber.getDropTime()) {
                 continue;
             }
+            Set<String> activeProcesses = listActiveProcesses(history, entry.getKey(), subscriber);
             IntStream.range(0, history.sources().size())
                     .filter(site -> history.isSending(site, entry.getKey()))
                     .mapToObj(Topology::getSourceName)
-                    .filter(entry.getValue().activeProcesses()::contains)
+                    .filter(activeProcesses::contains)
                     .forEach(undeliveredSources::add);
             Supply supply = new SupplySearch(
                             history,
                             entry.getKey(),
                             entry.getValue(),
+                            activeProcesses,
                             subscriber,
                             query,
                             formerReplicas,
@@ -146,6 +149,18 @@ final class Stall implements Invariant {
         return violations;
     }
 
+    /** Includes a process that has started since the previous sample, since its input can have arrived already. */
+    private static Set<String> listActiveProcesses(History history, int tick, SubscriberHistory subscriber) {
+        ClusterSample sample = Objects.requireNonNull(history.samples().get(tick));
+        ClusterSample previousSample = history.samples().getOrDefault(tick - 1, sample);
+        Set<String> processes = new HashSet<>(sample.activeProcesses());
+        history.samples().getOrDefault(tick + 1, sample).activeProcesses().stream()
+                .filter(process -> sample.isInSameComponent(process, subscriber.getProcessName())
+                        && !previousSample.isInSameComponent(process, subscriber.getProcessName()))
+                .forEach(processes::add);
+        return processes;
+    }
+
     private static Severity getSeverity(QueryEvent.Status wrongStatus) {
         return wrongStatus.state() == FeedState.STABLE ? Severity.FALSE_STABLE : Severity.WRONG_STATUS;
     }
@@ -186,6 +201,7 @@ final class Stall implements Invariant {
             History history,
             int tick,
             ClusterSample sample,
+            Set<String> activeProcesses,
             SubscriberHistory subscriber,
             QueryEntry query,
             Map<String, Set<String>> formerReplicas,
@@ -230,8 +246,7 @@ final class Stall implements Invariant {
         }
 
         private boolean isAvailable(String process) {
-            return sample.activeProcesses().contains(process)
-                    && sample.isInSameComponent(process, subscriber.getProcessName());
+            return activeProcesses.contains(process) && sample.isInSameComponent(process, subscriber.getProcessName());
         }
     }
 }

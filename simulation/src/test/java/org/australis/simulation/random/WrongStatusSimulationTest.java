@@ -7,7 +7,6 @@ import org.australis.simulation.invariant.Violation.Severity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds of the soak that have shown bugs in the status. */
 class WrongStatusSimulationTest {
@@ -50,9 +49,15 @@ class WrongStatusSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N992", withExceptions = AssertionError.class)
     void queryWithoutReachableInputIsStalledDuringOverlappingFaults() {
         verifySeed(98100036, Severity.WRONG_STATUS);
+    }
+
+    /** A source or a node restarts, and its input arrives before the next sample. */
+    @ParameterizedTest
+    @ValueSource(longs = {98102115, 98103015, 98104348})
+    void stallEndsAsSoonAsAProcessHasRestarted(long seed) {
+        verifySeed(seed, Severity.WRONG_STATUS);
     }
 
     private static void verifySeed(long seed, Severity expectedSeverity) {
