@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class GrowingFileStream extends InputStream {
     public static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final int MIN_REPEATED_TIME_COUNT = 3;
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
 
     /** The files that have had the path after the one that is being read. */
     public interface Successors {
@@ -148,7 +149,8 @@ public final class GrowingFileStream extends InputStream {
      */
     public TextPosition createSuccessorStart() throws IOException {
         String head = new String(file.readBytesBefore(OpenFile.SAMPLE_BYTES), StandardCharsets.UTF_8);
-        return head.indexOf(lastPosition.formatText()) <= 0
+        int firstLineIndex = head.startsWith(BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length() : 0;
+        return head.indexOf(lastPosition.formatText()) <= firstLineIndex
                 ? new TextPosition(0, 0, lastPosition.formatText(), "")
                 : TextPosition.START;
     }

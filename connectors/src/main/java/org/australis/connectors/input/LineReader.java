@@ -314,8 +314,12 @@ final class LineReader {
         return lineStarts;
     }
 
+    /** Only {@link #readLineOrMarker} removes the NUL of an {@link Input#WRITER_END}. */
     private boolean isPlainLine(int from, int to, @Nullable HeaderTracker headers) {
-        return !markers.isMarker(buffer, from, to) && (headers == null || !headers.mayBeHeader(buffer, from, to));
+        boolean mayEndWriter = to > from && buffer[to - 1] == '\0';
+        return !mayEndWriter
+                && !markers.isMarker(buffer, from, to)
+                && (headers == null || !headers.mayBeHeader(buffer, from, to));
     }
 
     /** Finds the next byte that can be a quote or a line terminator, with one comparison per byte. */

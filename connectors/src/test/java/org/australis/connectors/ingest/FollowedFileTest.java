@@ -217,6 +217,14 @@ class FollowedFileTest {
     }
 
     @Test
+    void aHeaderAfterAByteOrderMarkIsInherited() throws Exception {
+        replaceFile("\uFEFF" + formatFile(2));
+        assertThat(readValue()).isEqualTo(2);
+        replaceFile("2027-01-01,3\n");
+        assertThat(readValue()).isEqualTo(3);
+    }
+
+    @Test
     void aLineIsReadOnceItIsComplete() throws Exception {
         appendText(path, "2027-01-01,2\n2027-01-01,-");
         assertThat(readValue()).isEqualTo(2);

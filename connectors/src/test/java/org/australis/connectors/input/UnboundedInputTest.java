@@ -60,6 +60,15 @@ class UnboundedInputTest {
     }
 
     @Test
+    void theEndOfAWriterIsNoPartOfABlockOfObjects() throws InterruptedException {
+        String object = "{\"ts\": \"2027-01-01\", \"n\": 10}";
+        String lines = (object + "\n").repeat(100);
+        String text = lines + Input.WRITER_END + lines + object + Input.WRITER_END + lines;
+        Input input = Input.fromStandardInput(createStream(text)).withFraming(Input.Framing.FOLLOWED);
+        assertThat(readValues(input)).hasSize(301).containsOnly("1");
+    }
+
+    @Test
     void anOpenQuoteEndsWithItsDatagram() throws InterruptedException {
         Input input = Input.fromStandardInput(createStream(
                         "ts,n\n", "2027-01-01,\"10\n" + Input.WRITER_END, "2027-01-01,20\n2027-01-01,\"30\n"))
