@@ -347,9 +347,10 @@ Testers who did not write them, all models, compared each changed test with its 
 |---|---|
 | `AgentRestartTest.aFileThatOverlapsItsPredecessorCanBeRepeated` no longer checked the outcome of the command | **Restored.** It permits success, or exactly the error of N861. |
 | `AgentHandoverTest.assertTakenLineLeavesGap` skips bad rows | **Restored** by `theGapOfTakenLinesSurvivesAnAgentThatStopsAtTheLoss`. |
-| `KafkaLossTest.theTimeWithoutAnAgentCountsAsAnOutage` replaces a test that killed the agent during an outage | **Weaker, not restored.** The former waited for a state file that no longer exists. No test on processes has that kill. |
-| N2602's test has `--from=boundary --on-overlap=continue` | It checks the record, which is stricter. **The original command is not tested.** |
-| The random replay of `PartitionReaderTest` | The same assertion. **It reaches no second read of a backlog.** |
+| `KafkaLossTest.theTimeWithoutAnAgentCountsAsAnOutage` replaces a test that killed the agent during an outage | **Restored** by `anAgentThatIsKilledDuringAnOutageWaitsForTheProducers`. Its outage lasts 45 s, since the wait now follows from that length instead of the boundary's age. |
+| N2602's test has `--from=boundary --on-overlap=continue` | It checks the record, which is stricter. **Restored** by `anUnchangedCommandThatBeginsWithAnotherStreamParsesTheCapture`. |
+| The random replay of `PartitionReaderTest` | The same assertion. **Restored:** `everyRowOfALongBacklogIsAcknowledgedOnceInSpiteOfCrashesInEitherPass` crashes in the second read too. |
+| The expected failures of N2364 and N2981 | Each has the case that remains. The former case of N2364 is a normal test, which also counts the records. |
 | N259's expected failure is replaced by `UncommittedRestartTest.repeatedInputGivesTentativeRowsWithoutAPrimary` | The former required an admission without a primary, which is unsafe. The latter checks the rows, with one stream and without a split. |
 | `RestoredEarlyLogTest.restoredMemberRepairsTheReplacedChunksOfTheOthers` has lost its case `OTHER_ROWS` | **Changed by the fix's author.** It required that the chunk with more rows wins, which is wrong when that is the replaced one, and the files do not tell. `onlyTheEntryOnWhichRestoredMembersDisagreeIsAnError` requires an error for that entry, and all other rows. |
 | U7's expected failure moved from `ChunkVersionTest` to `RestoredEarlyLogTest` | The hard case remains an expected failure. |

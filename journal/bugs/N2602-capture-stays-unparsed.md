@@ -12,4 +12,4 @@ Found by seed 40035 of the incidents of `AgentFaultTest`. The agent of a named p
 
 **Costs.** If the successor has another input, the unparsed rows of a stream that it already sends are bad rows. If it has opened a spool that also has the joining stream, the capture waits for the next run of that stream, since its parser would wait for that spool.
 
-**Tests.** `AgentHandoverTest.aSuccessorThatBeginsWithAnotherStreamParsesTheCapture`.
+**Tests.** `AgentHandoverTest.aSuccessorThatBeginsWithAnotherStreamParsesTheCapture` and `.anUnchangedCommandThatBeginsWithAnotherStreamParsesTheCapture`.

@@ -1,16 +1,23 @@
 # N2981: With only `--max-lag`, the gap of deleted records ended within another producer's backlog
 
-Status: open only for a backlog of over 2 minutes
+Status: open only for a backlog of over 2 minutes whose records have timestamps from before their send
 
 Found by the tester of the agent's fixes, a model, on real processes. 131 of 150 rows were missing outside any gap.
 
 **Cause.** The gap ended one lag after the first remaining row, although [U2](U2-backlogs-after-a-kafka-outage.md) accepts backlogs in any order.
 
-**Fix.** It ends 2 minutes later, the time after which a Java producer fails a record, or at the clock if that is earlier.
+**Fix.** It ends 2 minutes after that row or its record's timestamp, whichever is later, or at the clock if that is earlier. The deleted records were appended before that record, and a Java producer
+fails a record 2 minutes after its send. So the gap covers any backlog if the topic has `message.timestamp.type=LogAppendTime`, or Java producers with the default timestamps and `delivery.timeout.ms`.
 
-**What remains** is a choice. A deleted backlog of over 2 minutes, directly before that of another producer, is not wholly in the gap. Only the clock would bound it.
-Then any loss to the retention would make a gap of the whole remaining topic, days of rows, and `--on-gap abandon` would keep them out of the record for good.
+**What remains.** With a longer delivery timeout, or a row's time as its timestamp, the remaining records do not show when they arrived. A deleted backlog of over 2 minutes, directly before that of
+another producer, is then not wholly in the gap.
 
-**Costs.** The gaps of such a topic are up to 2 minutes longer.
+| Rejected | Why |
+|---|---|
+| End the gap at the clock | Any loss to the retention would make a gap of the whole remaining topic, days of rows, and `--on-gap abandon` would keep them out of the record for good. |
+| End it at the clock minus `retention.ms` | `DeleteRecords` and `retention.bytes` delete later records, and the log does not show which applied. |
+| End each stream's gap at its own first row | It is wrong for a stream with two producers, and ends at the clock for a stream that a partition lacks. |
 
-**Tests.** `PartitionReaderTest.theGapOfDeletedRecordsCoversAnotherProducersBacklog`. `.theGapOfDeletedRecordsCoversABacklogOfOverTwoMinutes` is expected to fail.
+**Costs.** The gaps of such a topic are up to 2 minutes longer, plus the age of the first row at its send.
+
+**Tests.** `PartitionReaderTest.theGapOfDeletedRecordsCoversAnotherProducersBacklog` and `.theGapOfDeletedRecordsCoversABacklogUpToTheTimestampOfTheNextRecord`. `.theGapOfDeletedRecordsCoversABacklogOfOverTwoMinutes` is expected to fail.

@@ -10,4 +10,4 @@ Found by the tester of the agent's fixes, a model, on real processes, in 2 of 5 
 
 **Costs.** One more connection.
 
-**Tests.** None has a dead bootstrap broker. `KafkaLossTest.aRunningAgentNoticesARestoredBroker` covers the check itself.
+**Tests.** `KafkaFollowerTest.agentContinuesWithoutItsBootstrapBroker`.

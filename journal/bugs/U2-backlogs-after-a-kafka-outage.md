@@ -42,7 +42,7 @@ Kafka answers again at time R, and the agent waits until R + W, for any W.
 Until R + W, neither producer sends the brokers a byte, so the agent must act alike. A hole instead of the advance would need an operator after each restart of a broker in history 1.
 Late rows are bad rows, and stay in Kafka. Only markers exclude history 2.
 
-The same holds for the first run of a group, with R as its start. It knows neither of an earlier outage nor a bound of its length, and its W is the lag. Any greater W would delay every first start.
+The same holds for the first input of a stream, with R as its start. It knows neither of an earlier outage nor a bound of its length, and its W is the lag. Any greater W would delay every first start.
 
 ## The promises that conflict
 
@@ -59,8 +59,8 @@ By the counterexample, A contradicts each of B, C and D for a producer whose bac
 
 | Outage, or time without an agent | A | B | C | D |
 |---|---|---|---|---|
-| Up to 10 s | Holds if the backoff is at most the outage | Holds | Holds | Holds |
-| 10 s to about 30 s | The same | Broken | Holds | Holds |
+| Up to 10 s | Holds if the backoff is at most 10 s or, after a restart of the agent, its downtime | Holds | Holds | Holds |
+| 10 s to about 30 s | Holds if the backoff is at most the outage | Broken | Holds | Holds |
 | Longer | The same, up to 2 minutes | Broken | Broken | Holds |
 
 B and C are broken only for the streams of a topic whose boundary comes from the clock. Markers keep all four.
@@ -72,9 +72,14 @@ B and C are broken only for the streams of a topic whose boundary comes from the
 
 ## Independent check
 
-A tester, a model, confirms the counterexample for a producer that sends no byte during the wait. From reading, it does not cover these cases, and none is fixed:
+A tester, a model, confirms the counterexample for a producer that sends no byte during the wait. From reading, the tester listed four cases that it does not cover.
 
-- A producer reconnects in time, but needs longer than the wait for its backlog.
-- A follower is cut off only from its leader, so the log's end is beyond the high watermark.
-- After an outage of under 10 s, the wait could be 10 s without a conflict of promises.
-- A group whose offsets were reset, lost or have expired counts as new, although the stream's boundary bounds the outage.
+| Case | Fix | What remains | Test |
+|---|---|---|---|
+| A producer reconnects in time, but needs longer than the wait for its backlog. | Each row that only the wait has kept from being late extends it to 1 s plus the lag after that row. A partition that holds 100,000 offsets scans on to see such rows. | The limit of 2 minutes, without which a producer that always exceeds the lag would stop the clock for good. | `KafkaLossTest.theClockWaitsWhileABacklogIsStillArriving` |
+| A follower is cut off only from its leader, so the log's end is beyond the high watermark. | A leader reports no offset for the maximum timestamp while that record is not replicated. That counts as an outage if two successive probes see it at one high watermark. | It needs Kafka 3.5, a fetched record that is still in the log, a waiting record with the latest timestamp, and a lag above three probes, about 0.7 s. | `KafkaFollowerTest.theClockDoesNotPassARecordThatWaitsForAFollowerWhichAnswers` |
+| After an outage of under 10 s, the wait could be 10 s without a conflict of promises. | It is, if a request has failed. | Not for a restart or a stall of the agent, since each of those, and each failover in the cluster, would then delay the output by 10 s. | `OutageTrackerTest.aShortOutageSuspendsTheClockForTenSecondsIfARequestHasFailed` |
+| A group whose offsets were reset, lost or have expired counts as new. | The age of the boundary of each used stream counts as an outage, until the clock has set a boundary. | A stream that the agent learns only from a row after the wait. | `KafkaLossTest.aGroupThatHasLostItsOffsetsWaitsForTheProducers` |
+
+**Costs.** A request that Kafka does not answer within 1 s stops the clock for 10 s plus the lag, so one every 10 s stops it for as long as that continues. A producer that always exceeds the lag prolongs each wait to 2 minutes.
+A new group on used streams waits up to 2 minutes. Each probe has one more request if a replicated partition has no new record.

@@ -125,6 +125,29 @@ class AgentHandoverTest extends SingleNodeFixture {
         }
     }
 
+    /** Without {@code --from}, the successor leaves a gap after the rows of the capture. */
+    @Test
+    @Timeout(180)
+    void anUnchangedCommandThatBeginsWithAnotherStreamParsesTheCapture() throws Exception {
+        createTable("unparsed", 1, 2);
+        Path path = directory.resolve("unparsed.socket");
+        Object[] command = {"ingest", "unparsed", "--listen=unix:" + path, "--marker=END"};
+        try (CommandProcess agent = startCommand(command)) {
+            agent.waitForOutput("listening on");
+            GapTest.sendText(path, formatRows("1,1,10", "2,1,x\nEND", "3,1,30"));
+            agent.waitForExit();
+        }
+        try (CommandProcess agent = startCommand(command)) {
+            agent.waitForOutput("listening on");
+            GapTest.sendText(path, formatRows("5,2,50"));
+            agent.waitForOutput("rows read 1");
+            GapTest.sendText(path, formatRows("6,1,60"));
+            agent.waitForOutput("rows read 2");
+            assertThat(directory.resolve("spool/unparsed.captures").toFile().list())
+                    .hasSize(1);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     @Timeout(180)

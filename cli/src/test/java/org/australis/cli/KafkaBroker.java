@@ -146,8 +146,8 @@ transaction.state.log.min.isr=1
         startProcess();
     }
 
-    /** Starts or restarts broker 2 of the same cluster. This broker, number 1, remains the only controller. */
-    CommandProcess startSecondBroker() throws Exception {
+    /** Starts or restarts broker 2 of the same cluster. This broker, number 1, remains the only controller. Each of {@code settings} is a line of its properties. */
+    CommandProcess startSecondBroker(String... settings) throws Exception {
         Path file = Files.writeString(
                 directory.resolve("second.properties"),
                 Files.readString(serverFile)
@@ -156,7 +156,8 @@ transaction.state.log.min.isr=1
                 node.id=2
                 listeners=SASL_PLAINTEXT://127.0.0.1:%d
                 log.dirs=%s
-                """.formatted(LoopbackPorts.findFreePorts(1).getFirst(), directory.resolve("second-data")));
+                """.formatted(LoopbackPorts.findFreePorts(1).getFirst(), directory.resolve("second-data"))
+                        + String.join("\n", settings));
         formatStorage(file);
         CommandProcess secondProcess = new CommandProcess(directory, Kafka.class, file);
         secondProcess.waitForOutput("Kafka Server started");

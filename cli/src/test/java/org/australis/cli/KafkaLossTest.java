@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code ingest --topic} declares no span complete whose records Kafka has lost, or whose producers may still have them. */
 @Timeout(300)
@@ -220,7 +219,7 @@ class KafkaLossTest extends SingleNodeFixture {
         sendValues("rebooted", formatJson(1, 1));
         runCommand(createCommand("rebooted", "--exit-at-end")).assertSuccess();
         broker.crashAndRestart();
-        assertClockIsSuspended("rebooted");
+        assertClockIsSuspended("rebooted", 0);
     }
 
     /** The second agent commits an offset of the current leader, so only its stored suspension tells the third of the outage. */
@@ -233,7 +232,7 @@ class KafkaLossTest extends SingleNodeFixture {
         sendValues("restarted", formatJson(1, 1));
         runCommand(createCommand("restarted", "--exit-at-end", "--max-lag=100ms"))
                 .assertSuccess();
-        assertClockIsSuspended("restarted");
+        assertClockIsSuspended("restarted", 0);
     }
 
     /** An outage may have ended just before the start, although the leader is the same and no agent has seen one. */
@@ -242,7 +241,63 @@ class KafkaLossTest extends SingleNodeFixture {
         createTableAndTopic("unobserved", 1);
         sendValues("unobserved", formatJson(1, 1));
         runCommand(createCommand("unobserved", "--exit-at-end")).assertSuccess();
-        assertClockIsSuspended("unobserved");
+        assertClockIsSuspended("unobserved", 0);
+    }
+
+    /** Only the stream's boundary shows since when no agent has run. */
+    @Test
+    void aGroupThatHasLostItsOffsetsWaitsForTheProducers() throws Exception {
+        String name = "lost_group";
+        createTableAndTopic(name, 1);
+        sendValues(name, formatJson(1, 1));
+        runCommand(createCommand(name, "--exit-at-end")).assertSuccess();
+        try (Admin admin = broker.createAdmin()) {
+            admin.deleteConsumerGroups(List.of(name)).all().get();
+        }
+        assertClockIsSuspended(name, 1);
+    }
+
+    /** The leader stays the same, and the agent can commit nothing during the outage. The next one waits as long as that has lasted. */
+    @Test
+    void anAgentThatIsKilledDuringAnOutageWaitsForTheProducers() throws Exception {
+        createTableAndTopic("stopped", 1);
+        sendValues("stopped", formatJson(1, 1));
+        runCommand(createCommand("stopped", "--exit-at-end")).assertSuccess();
+        try (CommandProcess agent = startCommand(createCommand("stopped", "--max-lag=1000d"))) {
+            sendValues("stopped", formatJson(2, 1));
+            agent.waitForOutput("rows read 1");
+            broker.sendSignal("STOP");
+            agent.waitForOutput("Kafka does not answer");
+            Thread.sleep(Duration.ofSeconds(45));
+        } finally {
+            broker.sendSignal("CONT");
+        }
+        assertClockIsSuspended("stopped", 1);
+    }
+
+    /** The first run of a group waits only for the lag, and the producer needs over twice as long. Its first rows exceed what the agent holds. */
+    @Test
+    void theClockWaitsWhileABacklogIsStillArriving() throws Exception {
+        String name = "slow_backlog";
+        createTableAndTopic(name, 1);
+        int rowCount = 0;
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+            for (; rowCount < 120_000; rowCount++) {
+                var _ = producer.send(new ProducerRecord<>(name, formatJson(1, 1)));
+            }
+            try (CommandProcess agent = startCommand(createCommand(name, "--max-lag=8s"))) {
+                for (int remainingCount = 200; remainingCount > 0; rowCount++) {
+                    producer.send(new ProducerRecord<>(name, formatJson(2, 1))).get();
+                    remainingCount -= agent.readOutput().contains("rows read") ? 1 : 0;
+                    agent.requireNoFailure();
+                    Thread.sleep(100);
+                }
+
+                assertThat(agent.waitForOutput("acknowledged " + rowCount + "|is late")
+                                .group())
+                        .startsWith("acknowledged");
+            }
+        }
     }
 
     @Test
@@ -366,14 +421,73 @@ class KafkaLossTest extends SingleNodeFixture {
 
     @Test
     void theGapOfARestoreNeedsNoLaterTimestamps() throws Throwable {
-        assertRestoreAfterFutureTimestampLeavesGap("ahead_regrown", 6);
+        assertRestoreAfterFutureTimestampLeavesGap("ahead_regrown", 6, false);
     }
 
-    /** The log's end then looks like that of an exact truncation. */
+    /** The log's end then looks like that of an exact truncation, and a later restart like the election that has caused it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theGapOfARestoreNeedsNoLaterTimestampsInAShorterLog(boolean restartsBroker) throws Throwable {
+        assertRestoreAfterFutureTimestampLeavesGap("ahead_short_" + restartsBroker, 2, restartsBroker);
+    }
+
+    /** In the restored log, the offset of the last fetched record has the marker of a transaction, which no consumer returns. */
     @Test
-    @ExpectedToFail(value = "N2983", withExceptions = AssertionError.class)
-    void theGapOfARestoreNeedsNoLaterTimestampsInAShorterLog() throws Throwable {
-        assertRestoreAfterFutureTimestampLeavesGap("ahead_short", 2);
+    void aRecordThatATransactionMarkerHasReplacedIsLost() throws Throwable {
+        String name = "copied_marker";
+        createTableAndTopic(name, 1);
+        Object[] command = createCommand(name, "--exit-at-end", "--marker=#end", "--on-gap=abandon");
+        sendValues(name, formatJson(0, 1), "#end " + formatTime(1));
+        runCommand(command).assertSuccess();
+        broker.restoreCopyAfter(() -> {
+            sendValues(name, formatJson(2, 1), formatJson(2, 1));
+            runCommand(command).assertSuccess();
+        });
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of("transactional.id", name))) {
+            producer.initTransactions();
+            for (int second : new int[] {6, 7, 8}) {
+                producer.beginTransaction();
+                producer.send(new ProducerRecord<>(name, "#end " + formatTime(second)))
+                        .get();
+                producer.commitTransaction();
+            }
+        }
+
+        runCommand(command).assertSuccess();
+
+        assertThat(listStatuses(name).getFirst().abandonedSpans()).containsExactly(GapTest.createSpan(1, 7));
+    }
+
+    /** The agent has seen the epochs of two restarts, and the restored broker has that of the first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunningAgentFollowsARestoreToAnEarlierLeaderEpoch(boolean losesRecords) throws Throwable {
+        String name = "earlier_epoch_" + losesRecords;
+        createTableAndTopic(name, 1);
+        Path configFile = Files.writeString(
+                directory.resolve(name + ".properties"),
+                Files.readString(broker.getConfigFile()) + "default.api.timeout.ms=10000\nrequest.timeout.ms=10000\n");
+        try (CommandProcess agent = startCommand(
+                "ingest", name, "--topic", name, "--group", name, "--marker=#end", "--kafka-config", configFile)) {
+            sendValues(name, formatJson(0, 1), "#end " + formatTime(1));
+            agent.waitForOutput("acknowledged 1");
+            broker.restoreCopyAfter(() -> {
+                broker.crashAndRestart();
+                if (losesRecords) {
+                    sendValues(name, formatJson(1, 1), "#end " + formatTime(2));
+                    agent.waitForOutput("acknowledged 2");
+                } else {
+                    // The agent's consumer renews its metadata every 5 s.
+                    Thread.sleep(Duration.ofSeconds(8));
+                }
+                agent.sendSignal("STOP");
+            });
+            sendValues(name, formatJson(2, 1), formatJson(3, 1), formatJson(4, 1), "#end " + formatTime(5));
+            agent.sendSignal("CONT");
+            assertThat(agent.waitForOutput("(?s)no longer has the records|acknowledged 4|(cannot verify.*?){5}")
+                            .group())
+                    .isEqualTo(losesRecords ? "no longer has the records" : "acknowledged 4");
+        }
     }
 
     /** The agent is stopped until the restored log has outgrown its position. */
@@ -392,6 +506,34 @@ class KafkaLossTest extends SingleNodeFixture {
             assertThat(agent.waitForOutput("no longer has the records|acknowledged 2")
                             .group())
                     .startsWith("no longer");
+        }
+    }
+
+    /** A fetch at the end of a partition takes 1 s here, so a verification of one partition after another would take 100 s. */
+    @Test
+    void theFetchedRecordsOfAllPartitionsAreVerifiedTogether() throws Exception {
+        String name = "many_partitions";
+        int partitionCount = 100;
+        createTable(name, 1);
+        broker.createTopic(name, partitionCount);
+        Path configFile = Files.writeString(
+                directory.resolve(name + ".properties"),
+                Files.readString(broker.getConfigFile()) + "fetch.max.wait.ms=1000\n");
+        Object[] command = {
+            "ingest", name, "--topic", name, "--group", name, "--exit-at-end", "--kafka-config", configFile
+        };
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+            for (int second : new int[] {1, 5}) {
+                for (int partition = 0; partition < partitionCount; partition++) {
+                    producer.send(new ProducerRecord<>(name, partition, null, formatJson(second, 1)))
+                            .get();
+                }
+                long startNanos = System.nanoTime();
+
+                runCommand(command).assertSuccess();
+
+                assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(50));
+            }
         }
     }
 
@@ -478,7 +620,8 @@ class KafkaLossTest extends SingleNodeFixture {
     }
 
     /** Four fetched rows of second 2 are lost, and {@code markerCount} markers from second 3 on replace them. */
-    private static void assertRestoreAfterFutureTimestampLeavesGap(String name, int markerCount) throws Throwable {
+    private static void assertRestoreAfterFutureTimestampLeavesGap(String name, int markerCount, boolean restartsBroker)
+            throws Throwable {
         createTableAndTopic(name, 1);
         Object[] command = createCommand(name, "--exit-at-end", "--marker=#end", "--on-gap=abandon");
         try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
@@ -497,6 +640,9 @@ class KafkaLossTest extends SingleNodeFixture {
                 IntStream.range(0, markerCount)
                         .mapToObj(index -> "#end " + formatTime(3 + index))
                         .toArray(String[]::new));
+        if (restartsBroker) {
+            broker.crashAndRestart();
+        }
         runCommand(command).assertSuccess();
         sendValues(name, "#end " + formatTime(10), "#end " + formatTime(11), "#end " + formatTime(12));
 
@@ -525,10 +671,10 @@ class KafkaLossTest extends SingleNodeFixture {
         }
     }
 
-    private static void assertClockIsSuspended(String name) throws Exception {
+    private static void assertClockIsSuspended(String name, int unreadRowCount) throws Exception {
         try (CommandProcess agent = startCommand(createCommand(name, "--max-lag=100ms"))) {
             // Each report of progress takes 2 s.
-            for (int rowCount = 1; rowCount <= 6; rowCount++) {
+            for (int rowCount = unreadRowCount + 1; rowCount <= unreadRowCount + 6; rowCount++) {
                 sendValues(name, formatJson(2, 1));
                 agent.waitForOutput("rows read " + rowCount);
             }

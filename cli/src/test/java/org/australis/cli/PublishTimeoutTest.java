@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -456,24 +457,33 @@ class PublishTimeoutTest extends SingleNodeFixture {
         }
     }
 
-    /** The first publisher lacks its marker in the output topic, and the second in the state topic. */
+    @Test
+    void twoPublishersRepairCommitsThatTheCoordinatorHasForgotten() throws Exception {
+        assertRepairOfTwoPublishers("shared", false);
+    }
+
     @Test
     @ExpectedToFail(value = "N2364", withExceptions = AssertionError.class)
-    void twoPublishersRepairCommitsThatTheCoordinatorHasForgotten() throws Exception {
-        createTable("shared", 1);
-        broker.createTopic("shared", 1);
-        runCommand("ingest", "shared", writeFile("1,1,10"), "--close").assertSuccess();
+    void twoPublishersRepairOverlappingCommitsThatTheCoordinatorHasForgotten() throws Exception {
+        assertRepairOfTwoPublishers("overlapping", true);
+    }
+
+    /** The first publisher lacks its marker in the output topic, and the second in the state topic. With {@code hasOverlap}, the state of the first follows that of the second. */
+    private static void assertRepairOfTwoPublishers(String name, boolean hasOverlap) throws Exception {
+        createTable(name, 1);
+        broker.createTopic(name, 1);
+        runCommand("ingest", name, writeFile("1,1,10"), "--close").assertSuccess();
         Path configFile = Files.writeString(
-                directory.resolve("shared.properties"),
+                directory.resolve(name + ".properties"),
                 Files.readString(broker.getConfigFile()) + "fetch.max.wait.ms=10\nmetric.reporters="
                         + FetchCountReporter.class.getName() + "\n");
-        List<String> ids = List.of("shared_first", "shared_second");
+        List<String> ids = List.of(name + "_first", name + "_second");
         List<Callable<CommandResult>> publishers = new ArrayList<>();
         for (String id : ids) {
             publishers.add(() -> runCommand(
                     "publish",
-                    "shared_rows",
-                    "--topic=shared",
+                    name + "_rows",
+                    "--topic=" + name,
                     "--transactional-id",
                     id,
                     "--kafka-config",
@@ -482,14 +492,26 @@ class PublishTimeoutTest extends SingleNodeFixture {
             waitForState(id, TransactionState.COMPLETE_COMMIT);
         }
         broker.close();
-        List<ByteBuffer> outputBatches = readBatches("shared");
+        List<ByteBuffer> outputBatches = readBatches(name);
         outputBatches.remove(1);
-        writeBatches("shared", outputBatches);
-        List<ByteBuffer> stateBatches = readBatches("shared.australis-state");
+        writeBatches(name, outputBatches);
+        List<ByteBuffer> stateBatches = readBatches(name + ".australis-state");
         while (!getProducerIdAndEpoch(stateBatches.getLast()).equals(getProducerIdAndEpoch(outputBatches.get(1)))) {
             stateBatches.removeLast();
         }
-        writeBatches("shared.australis-state", stateBatches);
+        if (hasOverlap) {
+            ByteBuffer firstProducerId =
+                    getProducerIdAndEpoch(outputBatches.getFirst()).limit(Long.BYTES);
+            stateBatches.sort(Comparator.comparing(
+                    batch -> getProducerIdAndEpoch(batch).limit(Long.BYTES).equals(firstProducerId)));
+            int lastOffsetDeltaIndex = 23;
+            long offset = 0;
+            for (ByteBuffer batch : stateBatches) {
+                batch.putLong(0, offset);
+                offset += batch.getInt(lastOffsetDeltaIndex) + 1;
+            }
+        }
+        writeBatches(name + ".australis-state", stateBatches);
         broker.crashAndRestart();
         for (String id : ids) {
             // The coordinator then shows no more than one before Kafka 4.0 does, or one of an aborted transaction.
@@ -514,6 +536,14 @@ class PublishTimeoutTest extends SingleNodeFixture {
             } finally {
                 executor.shutdownNow();
             }
+        }
+        try (KafkaConsumer<String, String> consumer = broker.createConsumer(name)) {
+            long endOffset = readBatches(name).getLast().getLong(0);
+            int recordCount = 0;
+            while (consumer.position(new TopicPartition(name, 0)) <= endOffset) {
+                recordCount += consumer.poll(Duration.ofMillis(100)).count();
+            }
+            assertThat(recordCount).isEqualTo(ids.size());
         }
     }
 

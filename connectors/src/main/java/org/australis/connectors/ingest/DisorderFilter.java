@@ -63,6 +63,7 @@ public final class DisorderFilter {
 
     private String boundaryOrigin = "";
     private PrecedingRows precedingRows;
+    private long firstSendTime = Timestamps.BEGINNING;
 
     /** {@code maxDisorderNanos} is {@code Timestamps.END} if rows do not advance the boundary. */
     DisorderFilter(
@@ -110,6 +111,11 @@ public final class DisorderFilter {
         losses = new LostSpans(gapDisorderNanos);
         precedingRows = new PrecedingRows(gapDisorderNanos, Timestamps.END, false);
         progress.deferRows();
+    }
+
+    /** Records when a producer has sent the first row. If that belongs to a backlog, the rows before the input may be as late as {@code time}. */
+    public void recordSendTime(long time) {
+        firstSendTime = time;
     }
 
     public boolean defersRows() {
@@ -246,7 +252,7 @@ public final class DisorderFilter {
             } else if (isTimely) {
                 acceptedRows[acceptedCount++] = row;
                 if (!precedingRows.hasRow() && !chunkFilter.mayBeLate(chunk, row)) {
-                    precedingRows.addRow(time);
+                    precedingRows.addRow(Math.max(time, firstSendTime));
                 }
                 losses.addRow(time, getBoundary());
                 boolean isSuspect = isSuspect(chunk, row, arrivalTimes);

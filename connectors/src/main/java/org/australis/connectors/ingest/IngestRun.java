@@ -236,6 +236,9 @@ final class IngestRun implements AutoCloseable {
                 }
                 if (acquirer.getStreams().size() > sentStreamCount) {
                     spool.listStreams(acquirer.getStreams());
+                    cutter.listCursors().stream()
+                            .filter(cursor -> !cursor.isClosed() && !cursor.resumePoint.isUnused())
+                            .forEach(cursor -> feed.recordStreamBoundary(cursor.resumePoint.boundary()));
                     sentStreamCount = acquirer.getStreams().size();
                     sentBoundary = Timestamps.BEGINNING;
                     recoveredRowsEnd = Math.max(recoveredRowsEnd, heldRows.getRecoveredRowsEnd());

@@ -76,6 +76,9 @@ public interface RowFeed extends AutoCloseable {
         return null;
     }
 
+    /** Tells the feed that earlier input has left one of its streams at {@code boundary}. */
+    default void recordStreamBoundary(long boundary) {}
+
     /** Called before rows or a boundary are sent. A feed stores what a later run needs to notice that its source has lost them. */
     default void storeReadPosition() {}
 

@@ -16,14 +16,12 @@ final class BacklogScan {
     /** The earliest time of the rows from {@code firstOffset} to the next part. */
     private record Part(long firstOffset, CompletableFuture<Long> earliestTime) {}
 
-    private final PartitionCheckpoint.ClockBoundary end;
     private final long startBoundary;
     private final List<Part> parts = new ArrayList<>();
 
-    /** The rows before {@code startBoundary} are late in any case, and so are those after {@code end} that precede its time. */
-    BacklogScan(long startBoundary, PartitionCheckpoint.ClockBoundary end) {
+    /** The rows before {@code startBoundary} are late in any case. */
+    BacklogScan(long startBoundary) {
         this.startBoundary = startBoundary;
-        this.end = end;
     }
 
     /** Adds the next records. The result completes once their rows are no longer needed. */
@@ -33,11 +31,15 @@ final class BacklogScan {
         return earliestTime;
     }
 
-    /** Returns the boundaries that hold from offsets after {@code lastLossOffset} on, in offset order. A lost row may have had any time. */
-    List<PartitionCheckpoint.ClockBoundary> computeBoundaries(long lastLossOffset) {
+    /** Returns the boundaries that hold from offsets after {@code lastLossOffset} on, in offset order. A lost row may have had any time, and a row after {@code end} is late if it precedes its time. */
+    List<PartitionCheckpoint.ClockBoundary> computeBoundaries(
+            PartitionCheckpoint.ClockBoundary end, long lastLossOffset) {
         List<PartitionCheckpoint.ClockBoundary> boundaries = new ArrayList<>();
         long time = end.time();
         for (Part part : parts.reversed()) {
+            if (part.firstOffset() >= end.offset()) {
+                continue;
+            }
             time = Math.min(time, part.earliestTime().join());
             if (part.firstOffset() > lastLossOffset) {
                 boundaries.add(new PartitionCheckpoint.ClockBoundary(part.firstOffset(), time));

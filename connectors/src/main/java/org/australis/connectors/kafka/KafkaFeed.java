@@ -55,8 +55,8 @@ final class KafkaFeed implements RowFeed {
     private static final long TOPIC_CHECK_INTERVAL_NANOS = 5 * Timestamps.SECOND;
     private static final long SUSPECT_CHECK_INTERVAL_NANOS = Timestamps.SECOND;
 
-    /** The clock's {@code boundary} holds from {@code offsets} on. They are empty during and after an outage. */
-    private record ClockProbe(long boundary, Map<TopicPartition, Long> offsets) {}
+    /** The clock's {@code boundary} holds from {@code offsets} on. It is suspended during and after an outage. */
+    private record ClockProbe(long boundary, Map<TopicPartition, Long> offsets, boolean isSuspended) {}
 
     private final KafkaInput input;
     private final boolean keepsIncompleteBlock;
@@ -76,6 +76,7 @@ final class KafkaFeed implements RowFeed {
     /** An admin client has one request in flight per broker, so the waits behind those of {@link #probe} would count as outages. */
     private final TopicProbe clockTopicProbe;
 
+    private final ReplicationMonitor replication;
     private final OutageTracker outages;
     /** The boundary of the partitions that are assigned. */
     private long assignedBoundary = Timestamps.BEGINNING;
@@ -89,6 +90,9 @@ final class KafkaFeed implements RowFeed {
     private CleanupPolicy cleanupPolicy = CleanupPolicy.UNANSWERED;
     /** The error with which the run ends once it has committed what it knows of a compaction. */
     private @Nullable AustralisException compactionError;
+
+    /** Whether only the streams show since when Kafka may have been down: the group's offsets are absent or reset, and the clock has set no boundary. */
+    private boolean needsStreamBoundary = true;
 
     private boolean needsCommit;
     private @Nullable CompletableFuture<ClockProbe> clockProbe;
@@ -115,9 +119,10 @@ final class KafkaFeed implements RowFeed {
         this.keepsIncompleteBlock = keepsIncompleteBlock;
         this.converters = converters;
         this.filters = filters;
-        consumer = new TopicConsumer(input);
         probe = new TopicProbe(input);
+        consumer = new TopicConsumer(input, probe);
         clockTopicProbe = input.boundaries().maxLagNanos() == null ? probe : probe.openSeparateClient();
+        replication = new ReplicationMonitor(clockTopicProbe);
         outages =
                 new OutageTracker(Objects.requireNonNullElse(input.boundaries().maxLagNanos(), 0L), System.nanoTime());
     }
@@ -279,6 +284,14 @@ final class KafkaFeed implements RowFeed {
     }
 
     @Override
+    public void recordStreamBoundary(long time) {
+        if (needsStreamBoundary && input.boundaries().maxLagNanos() != null) {
+            long clockBoundary = input.boundaries().computeClockBoundary();
+            outages.recordOutage(clockBoundary - Math.clamp(time, 0, clockBoundary), System.nanoTime());
+        }
+    }
+
+    @Override
     public void storeReadPosition() {
         Map<Integer, PartitionCheckpoint.LogEnd> ends = new HashMap<>();
         Set<Integer> openPartitions = new HashSet<>();
@@ -384,7 +397,13 @@ final class KafkaFeed implements RowFeed {
             cursor.advanceBoundary(boundary, "the rest of the topic");
             long endOffset = input.exitsAtEnd() ? Objects.requireNonNull(endOffsets.get(partition)) : Long.MAX_VALUE;
             readers.put(
-                    partition, new PartitionReader(cursor, converters.apply(partition.partition()), endOffset, chunks));
+                    partition,
+                    new PartitionReader(
+                            cursor,
+                            converters.apply(partition.partition()),
+                            endOffset,
+                            chunks,
+                            () -> outages.recordBacklogRow(System.nanoTime())));
         });
     }
 
@@ -398,6 +417,7 @@ final class KafkaFeed implements RowFeed {
         for (PartitionReader reader : readers.values()) {
             PartitionCheckpoint start = reader.cursor.getStart();
             long lastBoundary = start.findLatestBoundary();
+            needsStreamBoundary &= lastBoundary == Timestamps.BEGINNING;
             long boundaryAgeNanos = lastBoundary == Timestamps.BEGINNING
                     ? 0
                     : clockBoundary - Math.clamp(lastBoundary, 0, clockBoundary);
@@ -445,32 +465,45 @@ final class KafkaFeed implements RowFeed {
                 throw Futures.unwrapError(clockProbe.exceptionNow());
             }
             ClockProbe result = clockProbe.resultNow();
-            result.offsets()
-                    .forEach((partition, offset) -> needsCommit |= Objects.requireNonNull(readers.get(partition))
-                            .offerClockBoundary(offset, result.boundary()));
+            result.offsets().forEach((partition, offset) -> {
+                PartitionReader reader = Objects.requireNonNull(readers.get(partition));
+                if (result.isSuspended()) {
+                    reader.addSuspendedBoundary(offset, result.boundary());
+                } else {
+                    needsCommit |= reader.offerClockBoundary(offset, result.boundary());
+                }
+            });
+            needsStreamBoundary &= result.isSuspended();
             clockProbe = null;
             clockNanos = System.nanoTime();
         } else if (clockProbe == null
                 && input.boundaries().maxLagNanos() != null
                 && System.nanoTime() - clockNanos >= CLOCK_INTERVAL_NANOS) {
             Set<TopicPartition> partitions = Set.copyOf(readers.keySet());
+            Map<TopicPartition, RecordFingerprint> lastRecords = listLastRecords();
             clockProbe = CompletableFuture.supplyAsync(
-                    () -> probeClock(partitions), Thread.ofPlatform().daemon().name("kafka-probe")::start);
+                    () -> probeClock(partitions, lastRecords),
+                    Thread.ofPlatform().daemon().name("kafka-probe")::start);
         }
     }
 
-    private ClockProbe probeClock(Set<TopicPartition> partitions) {
+    private ClockProbe probeClock(Set<TopicPartition> partitions, Map<TopicPartition, RecordFingerprint> lastRecords) {
         try {
             // The interval since the previous request is no part of the next one's duration.
             outages.recordRequest(true, System.nanoTime());
             long clockBoundary = input.boundaries().computeClockBoundary();
             Map<TopicPartition, Long> offsets = clockTopicProbe.probeHighWatermarks(partitions);
             outages.recordRequest(!offsets.isEmpty(), System.nanoTime());
-            boolean isAvailable = !offsets.isEmpty()
-                    && clockTopicProbe.canReplicateRecords(() -> outages.recordRequest(true, System.nanoTime()));
+            TopicDescription topic = offsets.isEmpty()
+                    ? null
+                    : clockTopicProbe.probeDescription().orElse(null);
+            outages.recordRequest(topic != null, System.nanoTime());
+            boolean isAvailable = topic != null
+                    && !replication.hasStalledPartition(
+                            topic, offsets, lastRecords, () -> outages.recordRequest(true, System.nanoTime()))
+                    && clockTopicProbe.canReplicateRecords(topic);
             outages.recordRequest(isAvailable, System.nanoTime());
-            return new ClockProbe(
-                    clockBoundary, isAvailable && outages.recordAnswer(System.nanoTime()) ? offsets : Map.of());
+            return new ClockProbe(clockBoundary, offsets, !isAvailable || !outages.recordAnswer(System.nanoTime()));
         } catch (InterruptedException exception) {
             throw new CompletionException(exception);
         }

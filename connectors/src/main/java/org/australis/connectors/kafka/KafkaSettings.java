@@ -6,16 +6,20 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.australis.core.AustralisException;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +60,25 @@ public final class KafkaSettings {
             throw AustralisException.invalid(
                     "no broker is given; pass --brokers, or set " + BROKERS + " in --kafka-config");
         }
+    }
+
+    private KafkaSettings(KafkaSettings original) {
+        properties.putAll(original.properties);
+    }
+
+    /** Returns a copy whose clients can also start from {@code brokers}. */
+    KafkaSettings addBrokers(List<Node> brokers) {
+        KafkaSettings copy = new KafkaSettings(this);
+        copy.properties.put(
+                BROKERS,
+                Stream.concat(
+                                Stream.of(
+                                        String.valueOf(properties.get(BROKERS)).split(",")),
+                                brokers.stream().map(broker -> Utils.formatAddress(broker.host(), broker.port())))
+                        .map(String::strip)
+                        .distinct()
+                        .toList());
+        return copy;
     }
 
     /** Returns {@code option} if it is not null, or else the property {@code key}, or null. */

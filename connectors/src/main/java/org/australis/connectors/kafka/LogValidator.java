@@ -1,16 +1,17 @@
 package org.australis.connectors.kafka;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
-import java.util.stream.LongStream;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -26,13 +27,19 @@ final class LogValidator implements AutoCloseable {
     private static final long UNKNOWN_OFFSET = -1;
 
     /** The first lost record had an offset from {@code minOffset} to {@code maxOffset}. */
-    record Divergence(long minOffset, long maxOffset) {}
+    record Divergence(long minOffset, long maxOffset) {
+        static Divergence createAt(long offset) {
+            return new Divergence(offset, offset);
+        }
+    }
 
     private final KafkaSettings settings;
+    private final TopicProbe probe;
     private final KafkaConsumer<byte[], byte[]> epochConsumer;
     private @Nullable KafkaConsumer<byte[], byte[]> recordConsumer;
 
-    LogValidator(KafkaSettings settings) {
+    LogValidator(KafkaSettings settings, TopicProbe probe) {
+        this.probe = probe;
         this.settings = settings;
         epochConsumer = settings.createConsumer(null);
     }
@@ -40,37 +47,78 @@ final class LogValidator implements AutoCloseable {
     /** Returns from where the log lacks the records that were fetched up to {@code end}, or null. The log begins at {@code firstOffset}, and the group resumes at {@code resumeOffset}. */
     @Nullable
     Divergence findDivergence(
-            TopicPartition partition, PartitionCheckpoint.LogEnd end, long firstOffset, long resumeOffset) {
+            TopicPartition partition, PartitionCheckpoint.LogEnd end, long firstOffset, long resumeOffset)
+            throws InterruptedException {
         RecordFingerprint last = end.lastRecord();
-        OptionalLong replacedOffset = last == null || last.offset() < firstOffset
-                ? OptionalLong.empty()
-                : findReplacement(partition, last, resumeOffset);
-        OptionalLong epochEnd = findEpochDivergence(partition, end);
-        if (replacedOffset.isPresent() && epochEnd.orElse(UNKNOWN_OFFSET) == UNKNOWN_OFFSET) {
-            long offset = replacedOffset.getAsLong();
-            // Unless a later timestamp shows an earlier offset, the last record is only the latest possible one.
-            return new Divergence(
-                    last != null && offset == last.offset() ? Math.min(resumeOffset, offset) : offset, offset);
+        if (last == null || hasRecord(partition, last)) {
+            OptionalLong epochEnd = findEpochDivergence(partition, end.offset(), end.leaderEpoch());
+            return epochEnd.isEmpty() ? null : Divergence.createAt(Math.max(firstOffset, epochEnd.getAsLong()));
         }
-        return LongStream.concat(replacedOffset.stream(), epochEnd.stream())
-                .map(offset -> Math.max(firstOffset, offset))
-                .sorted()
-                .mapToObj(offset -> new Divergence(offset, offset))
-                .findFirst()
-                .orElse(null);
+        long maxOffset = Math.min(
+                last.offset(),
+                Objects.requireNonNull(
+                        openRecordConsumer().endOffsets(List.of(partition)).get(partition)));
+        // A broker begins a new epoch when it starts. So an epoch that it uses again begins with another record, and
+        // the loss begins at the end of the last epoch whose first record is intact.
+        for (PartitionCheckpoint.EpochStart start : end.epochStarts().reversed()) {
+            if (hasRecord(partition, start.firstRecord())) {
+                long epochEnd = findEpochDivergence(partition, maxOffset + 1, start.leaderEpoch())
+                        .orElse(UNKNOWN_OFFSET);
+                if (epochEnd != UNKNOWN_OFFSET) {
+                    return Divergence.createAt(Math.max(firstOffset, epochEnd));
+                }
+                break;
+            }
+            maxOffset = Math.min(maxOffset, start.firstRecord().offset());
+        }
+        long epochEnd =
+                findEpochDivergence(partition, end.offset(), end.leaderEpoch()).orElse(UNKNOWN_OFFSET);
+        maxOffset = epochEnd == UNKNOWN_OFFSET ? maxOffset : Math.clamp(epochEnd, firstOffset, maxOffset);
+        return new Divergence(Math.min(resumeOffset, maxOffset), maxOffset);
     }
 
-    /** Learns the brokers of {@code topic}, so that {@link #hasRecord} does not depend on those of {@code bootstrap.servers}. */
+    /** Learns the brokers of {@code topic}, so that {@link #findLostRecords} does not depend on those of {@code bootstrap.servers}. */
     void discoverBrokers(String topic) {
         List<TopicPartition> _ = TopicConsumer.listPartitions(openRecordConsumer(), topic);
     }
 
-    /** Returns false if the record {@code last} is replaced or cut off. */
-    boolean hasRecord(TopicPartition partition, RecordFingerprint last) {
-        long firstOffset = Objects.requireNonNull(
-                openRecordConsumer().beginningOffsets(List.of(partition)).get(partition));
-        return last.offset() < firstOffset
-                || findReplacement(partition, last, last.offset()).isEmpty();
+    /** Returns the offsets of those {@code records} that are replaced or cut off. Each request covers all partitions of a broker. */
+    Map<TopicPartition, Long> findLostRecords(Map<TopicPartition, RecordFingerprint> records)
+            throws InterruptedException {
+        KafkaConsumer<byte[], byte[]> consumer = openRecordConsumer();
+        Map<TopicPartition, Long> pendingOffsets = new HashMap<>();
+        consumer.beginningOffsets(records.keySet()).forEach((partition, firstOffset) -> {
+            long offset = Objects.requireNonNull(records.get(partition)).offset();
+            if (offset >= firstOffset) {
+                pendingOffsets.put(partition, offset);
+            }
+        });
+        // This drops the records that an earlier call has prefetched.
+        consumer.unsubscribe();
+        consumer.assign(pendingOffsets.keySet());
+        pendingOffsets.forEach(consumer::seek);
+        Map<TopicPartition, Long> lostOffsets = new HashMap<>();
+        ConsumerRecords<byte[], byte[]> fetched = ConsumerRecords.empty();
+        while (true) {
+            // This request also ends the wait with a timeout if a leader does not answer.
+            Map<TopicPartition, Long> endOffsets =
+                    fetched.isEmpty() ? consumer.endOffsets(pendingOffsets.keySet()) : Map.of();
+            for (TopicPartition partition : List.copyOf(pendingOffsets.keySet())) {
+                long offset = Objects.requireNonNull(pendingOffsets.get(partition));
+                boolean isCutOff = endOffsets.getOrDefault(partition, Long.MAX_VALUE) <= offset;
+                if (isCutOff || consumer.position(partition) > offset) {
+                    pendingOffsets.remove(partition);
+                    if (isCutOff || isReplaced(partition, Objects.requireNonNull(records.get(partition)), fetched)) {
+                        lostOffsets.put(partition, offset);
+                    }
+                }
+            }
+            if (pendingOffsets.isEmpty()) {
+                return lostOffsets;
+            }
+            consumer.assign(pendingOffsets.keySet());
+            fetched = consumer.poll(POLL_TIMEOUT);
+        }
     }
 
     @Override
@@ -84,13 +132,13 @@ final class LogValidator implements AutoCloseable {
         return recordConsumer;
     }
 
-    /** The result is {@link #UNKNOWN_OFFSET} if the broker has never had the epoch of {@code end}. */
-    private OptionalLong findEpochDivergence(TopicPartition partition, PartitionCheckpoint.LogEnd end) {
+    /** Returns the end of {@code leaderEpoch} if it is before {@code offset}, or {@link #UNKNOWN_OFFSET} if the broker has never had that epoch. */
+    private OptionalLong findEpochDivergence(TopicPartition partition, long offset, int leaderEpoch) {
         epochConsumer.assign(List.of(partition));
         // A seek is validated only if the consumer knows the leader.
         Map<TopicPartition, Long> _ = epochConsumer.beginningOffsets(List.of(partition));
         try {
-            epochConsumer.seek(partition, new OffsetAndMetadata(end.offset(), Optional.of(end.leaderEpoch()), ""));
+            epochConsumer.seek(partition, new OffsetAndMetadata(offset, Optional.of(leaderEpoch), ""));
             epochConsumer.position(partition);
             return OptionalLong.empty();
         } catch (LogTruncationException exception) {
@@ -99,45 +147,17 @@ final class LogValidator implements AutoCloseable {
         }
     }
 
-    /** If the record {@code last} is replaced or cut off, returns the first offset from {@code resumeOffset} on whose record is provably another. */
-    private OptionalLong findReplacement(TopicPartition partition, RecordFingerprint last, long resumeOffset) {
-        KafkaConsumer<byte[], byte[]> consumer = openRecordConsumer();
-        // This drops the records that an earlier call has prefetched.
-        consumer.unsubscribe();
-        consumer.assign(List.of(partition));
-        long endOffset =
-                Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
-        if (endOffset > last.offset()
-                && findRecord(
-                                consumer,
-                                partition,
-                                last.offset(),
-                                last.offset() + 1,
-                                record -> !last.matchesRecord(record))
-                        .isEmpty()) {
-            return OptionalLong.empty();
-        }
-        long limit = Math.min(endOffset, last.offset());
-        return OptionalLong.of(
-                findRecord(consumer, partition, resumeOffset, limit, record -> record.timestamp() > last.maxTimestamp())
-                        .orElse(limit));
+    /** {@code fetched} begins at the offset of {@code expected}. If that has no record, it is compacted or has the marker of a transaction. */
+    private boolean isReplaced(
+            TopicPartition partition, RecordFingerprint expected, ConsumerRecords<byte[], byte[]> fetched)
+            throws InterruptedException {
+        List<ConsumerRecord<byte[], byte[]>> records = fetched.records(partition);
+        return (records.isEmpty() || records.getFirst().offset() > expected.offset())
+                ? probe.hasTransactionalProducer(Set.of(partition))
+                : !RecordFingerprint.fromRecord(records.getFirst()).equals(expected);
     }
 
-    /** Returns the first offset in {@code [fromOffset, toOffset)} whose record meets {@code condition}. */
-    private static OptionalLong findRecord(
-            KafkaConsumer<byte[], byte[]> consumer,
-            TopicPartition partition,
-            long fromOffset,
-            long toOffset,
-            Predicate<ConsumerRecord<byte[], byte[]>> condition) {
-        consumer.seek(partition, fromOffset);
-        OptionalLong offset = OptionalLong.empty();
-        while (offset.isEmpty() && consumer.position(partition) < toOffset) {
-            offset = consumer.poll(POLL_TIMEOUT).records(partition).stream()
-                    .filter(record -> record.offset() < toOffset && condition.test(record))
-                    .mapToLong(ConsumerRecord::offset)
-                    .findFirst();
-        }
-        return offset;
+    private boolean hasRecord(TopicPartition partition, RecordFingerprint record) throws InterruptedException {
+        return findLostRecords(Map.of(partition, record)).isEmpty();
     }
 }

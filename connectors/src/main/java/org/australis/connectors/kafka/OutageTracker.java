@@ -10,30 +10,48 @@ final class OutageTracker {
     /** The default of {@code delivery.timeout.ms}. A Java producer that is disconnected for longer fails its records itself. */
     static final long MAX_RECONNECT_NANOS = 120 * Timestamps.SECOND;
 
+    /** The default of {@code reconnect.backoff.max.ms} in librdkafka. A backoff can continue from an earlier outage. */
+    private static final long MIN_RECONNECT_NANOS = 10 * Timestamps.SECOND;
+
+    /** The longest pause within the delivery of a backlog, besides the lag. */
+    private static final long MAX_BACKLOG_PAUSE_NANOS = Timestamps.SECOND;
+
     private final long maxLagNanos;
     private long answerNanos;
     private long requestEndNanos;
     /** Whether a request since {@link #answerNanos} has failed, or has ended more than the timeout after its predecessor. */
     private boolean hasInterruption;
 
+    /** Whether one has failed. A late request shows only that the agent was busy. */
+    private boolean hasFailure;
+
     private long suspensionEndNanos;
+    /** No backlog extends the suspension beyond this time, since a producer may exceed the lag permanently. */
+    private long suspensionLimitNanos;
 
     OutageTracker(long maxLagNanos, long nowNanos) {
         this.maxLagNanos = maxLagNanos;
         answerNanos = nowNanos;
         requestEndNanos = nowNanos;
         suspensionEndNanos = nowNanos + maxLagNanos;
+        suspensionLimitNanos = suspensionEndNanos + MAX_RECONNECT_NANOS;
     }
 
     /** Records that an outage of up to {@code durationNanos} may have ended at {@code nowNanos}. */
     synchronized void recordOutage(long durationNanos, long nowNanos) {
         // An exponential backoff is at most as long as the outage.
-        long suspensionNanos = Math.min(durationNanos, MAX_RECONNECT_NANOS) + maxLagNanos;
-        suspensionEndNanos = nowNanos + Math.max(suspensionNanos, suspensionEndNanos - nowNanos);
+        extendSuspension(Math.min(durationNanos, MAX_RECONNECT_NANOS) + maxLagNanos, nowNanos);
+        suspensionLimitNanos = nowNanos + MAX_RECONNECT_NANOS + maxLagNanos;
+    }
+
+    /** Records the arrival of a row that only the suspension has kept from being late. The rest of its backlog may follow. */
+    synchronized void recordBacklogRow(long nowNanos) {
+        extendSuspension(Math.min(MAX_BACKLOG_PAUSE_NANOS + maxLagNanos, suspensionLimitNanos - nowNanos), nowNanos);
     }
 
     /** Records one of the requests between two calls of {@link #recordAnswer}, whose round trips may add up to more than the timeout. */
     synchronized void recordRequest(boolean hasSucceeded, long nowNanos) {
+        hasFailure |= !hasSucceeded;
         hasInterruption = !hasSucceeded || isInterrupted(nowNanos);
         requestEndNanos = nowNanos;
     }
@@ -44,9 +62,10 @@ final class OutageTracker {
         long gapNanos = nowNanos - answerNanos;
         answerNanos = nowNanos;
         if (hasInterruption && gapNanos > TopicProbe.TIMEOUT.toNanos()) {
-            recordOutage(gapNanos, nowNanos);
+            recordOutage(computeBackoff(gapNanos), nowNanos);
         }
         hasInterruption = false;
+        hasFailure = false;
         return nowNanos - suspensionEndNanos >= 0;
     }
 
@@ -59,8 +78,16 @@ final class OutageTracker {
 
     /** Returns the duration for {@link #recordOutage} with which another tracker continues the suspension, or 0. An interruption counts as if it ended now. */
     synchronized long findRemainingOutage(long nowNanos) {
-        long gapNanos = isInterrupted(nowNanos) ? Math.min(nowNanos - answerNanos, MAX_RECONNECT_NANOS) : 0;
+        long gapNanos = isInterrupted(nowNanos) ? computeBackoff(nowNanos - answerNanos) : 0;
         return Math.max(gapNanos, suspensionEndNanos - nowNanos - maxLagNanos);
+    }
+
+    private long computeBackoff(long gapNanos) {
+        return Math.clamp(gapNanos, hasFailure ? MIN_RECONNECT_NANOS : 0, MAX_RECONNECT_NANOS);
+    }
+
+    private void extendSuspension(long durationNanos, long nowNanos) {
+        suspensionEndNanos = nowNanos + Math.max(durationNanos, suspensionEndNanos - nowNanos);
     }
 
     private boolean isInterrupted(long nowNanos) {

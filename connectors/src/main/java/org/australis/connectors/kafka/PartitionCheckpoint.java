@@ -1,12 +1,15 @@
 package org.australis.connectors.kafka;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
 import org.australis.core.AustralisException;
@@ -54,13 +57,49 @@ record PartitionCheckpoint(
     /** An offset, and the state of the disorder filter before the record that has it. */
     record Position(long offset, long latestTime, long boundary) {}
 
-    /** The offset after a batch of records, and the leader epoch of that batch. Only the state of a machine has {@code lastRecord}. */
+    /** The first fetched record of a leader epoch. */
+    record EpochStart(int leaderEpoch, RecordFingerprint firstRecord) {}
+
+    /**
+     * The offset after a batch of records, and the leader epoch of that batch. Only the state of a machine has the fingerprints.
+     *
+     * @param epochStarts those of the latest fetched epochs, in order
+     */
     record LogEnd(
             long offset,
             int leaderEpoch,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            RecordFingerprint lastRecord) {
+            RecordFingerprint lastRecord,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<EpochStart> epochStarts) {
+        private static final int MAX_EPOCH_COUNT = 4;
+
+        static LogEnd createAt(long offset, int leaderEpoch) {
+            return new LogEnd(offset, leaderEpoch, null, List.of());
+        }
+
+        /** Returns the end after a fetch of {@code records}, some of which may have been fetched before. */
+        LogEnd addRecords(long nextOffset, int nextEpoch, List<ConsumerRecord<byte[], byte[]>> records) {
+            List<EpochStart> starts = new ArrayList<>(epochStarts);
+            for (ConsumerRecord<byte[], byte[]> record : records) {
+                int epoch = record.leaderEpoch().orElse(nextEpoch);
+                if (starts.isEmpty() || epoch > starts.getLast().leaderEpoch()) {
+                    starts.add(new EpochStart(epoch, RecordFingerprint.fromRecord(record)));
+                }
+            }
+            return new LogEnd(
+                    nextOffset,
+                    nextEpoch,
+                    records.isEmpty() ? lastRecord : RecordFingerprint.fromRecord(records.getLast()),
+                    List.copyOf(starts.subList(Math.max(0, starts.size() - MAX_EPOCH_COUNT), starts.size())));
+        }
+
+        LogEnd removeFingerprints() {
+            return createAt(offset, leaderEpoch);
+        }
+
         boolean isAfter(@Nullable LogEnd other) {
             return other == null
                     || leaderEpoch > other.leaderEpoch
@@ -204,7 +243,7 @@ record PartitionCheckpoint(
                 futureRanges,
                 stateAndOrigin.length > 1 ? Long.parseLong(stateAndOrigin[1]) : 0,
                 stateAndOrigin.length > 2
-                        ? new LogEnd(Long.parseLong(stateAndOrigin[2]), Integer.parseInt(stateAndOrigin[3]), null)
+                        ? LogEnd.createAt(Long.parseLong(stateAndOrigin[2]), Integer.parseInt(stateAndOrigin[3]))
                         : null,
                 new Availability(parseTime(matcher.group("answerTime")), parseTime(matcher.group("reconnectEnd"))),
                 ArrivalBounds.decodeBounds(matcher.group("arrivals")),

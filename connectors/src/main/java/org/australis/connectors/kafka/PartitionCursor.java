@@ -117,10 +117,9 @@ final class PartitionCursor {
     /** Records the position of the consumer after a fetch of {@code records}. */
     void recordFetch(OffsetAndMetadata next, List<ConsumerRecord<byte[], byte[]>> records) {
         if (next.leaderEpoch().isPresent() && (fetchEnd == null || next.offset() > fetchEnd.offset())) {
-            fetchEnd = new PartitionCheckpoint.LogEnd(
-                    next.offset(),
-                    next.leaderEpoch().get(),
-                    RecordFingerprint.addRecords(fetchEnd == null ? null : fetchEnd.lastRecord(), records));
+            int epoch = next.leaderEpoch().get();
+            fetchEnd = (fetchEnd == null ? PartitionCheckpoint.LogEnd.createAt(0, epoch) : fetchEnd)
+                    .addRecords(next.offset(), epoch, records);
         }
     }
 
@@ -202,6 +201,10 @@ final class PartitionCursor {
     Batch acceptChunk(RowChunk chunk, long nextOffset, LongUnaryOperator recordTimes, Consumer<Rejection> rejections) {
         if (offset >= start.readOffset()) {
             filter.advanceBoundary(start.acknowledgedTime(), RESTORED_ORIGIN);
+        }
+        boolean followsUnreadRecords = start.position().offset() > 0 && getCompleteFrom() == Timestamps.END;
+        if (followsUnreadRecords && filter.defersRows() && !chunk.getRows().isEmpty()) {
+            filter.recordSendTime(recordTimes.applyAsLong(chunk.getLineNumber(0)));
         }
         long previousBoundary = getBoundary();
         Set<Long> rejectedOffsets = new HashSet<>();

@@ -3,6 +3,7 @@ package org.australis.connectors.kafka;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.australis.connectors.input.MessageConverter;
@@ -29,6 +29,7 @@ final class PartitionReader {
     /** The offsets that are read without an advance of the boundary before the reader waits for the clock, and again before it scans ahead. */
     static final long MAX_UNBOUNDED_OFFSET_COUNT = 100_000;
 
+    private static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
     private static final byte[] TOMBSTONE = {};
 
     final PartitionCursor cursor;
@@ -51,8 +52,13 @@ final class PartitionReader {
     private @Nullable BacklogScan scan;
     /** Like {@link #recordsEndOffset}, within {@link #scan}. */
     private long scannedRecordsEndOffset;
-    /** The end offset of the last scan. */
+    /** The end offset of the last scan, or {@link #UNKNOWN_OFFSET} while it waits for a boundary of the clock. */
     private long scanEndOffset;
+
+    /** The boundaries that the clock would have set without its current suspension, from the last one whose offset is reached. */
+    private final Deque<ClockBoundary> suspendedBoundaries = new ArrayDeque<>();
+
+    private final Runnable backlogListener;
 
     /** The records of a partition before {@code nextOffset}, after which a clock boundary may hold. */
     record PendingChunk(
@@ -70,8 +76,14 @@ final class PartitionReader {
         }
     }
 
-    /** Records from {@code endOffset} on are not read. */
-    PartitionReader(PartitionCursor cursor, MessageConverter converter, long endOffset, Queue<PendingChunk> chunks) {
+    /** Records from {@code endOffset} on are not read. {@code backlogListener} runs, in any thread, after a row that a suspended boundary would have rejected. */
+    PartitionReader(
+            PartitionCursor cursor,
+            MessageConverter converter,
+            long endOffset,
+            Queue<PendingChunk> chunks,
+            Runnable backlogListener) {
+        this.backlogListener = backlogListener;
         this.cursor = cursor;
         this.converter = converter;
         this.endOffset = endOffset;
@@ -92,13 +104,20 @@ final class PartitionReader {
         return clockBoundaries.isEmpty() && hasLongBacklogBefore(endOffset);
     }
 
-    /** Begins a {@link BacklogScan} if the next boundary of the clock is far ahead. That boundary must be committed. */
+    /**
+     * Begins a {@link BacklogScan} if the next boundary of the clock is far ahead. That boundary must be committed. While the clock is
+     * suspended, the scan begins without one, since only the rows show whether a backlog is still arriving.
+     */
     void beginScanIfNeeded() {
         ClockBoundary next = clockBoundaries.peekFirst();
-        if (next != null && hasLongBacklogBefore(Math.min(next.offset(), endOffset))) {
-            scanEndOffset = Math.min(next.offset(), endOffset);
+        long limit = Math.min(next == null ? UNKNOWN_OFFSET : next.offset(), endOffset);
+        if (scan != null) {
+            scanEndOffset = limit;
+        } else if ((next != null || (endOffset == UNKNOWN_OFFSET && !suspendedBoundaries.isEmpty()))
+                && hasLongBacklogBefore(limit)) {
+            scanEndOffset = limit;
             scannedRecordsEndOffset = recordsEndOffset;
-            scan = new BacklogScan(cursor.getBoundary(), new ClockBoundary(scanEndOffset, next.time()));
+            scan = new BacklogScan(cursor.getBoundary());
         }
     }
 
@@ -114,9 +133,11 @@ final class PartitionReader {
         if (position < scanEndOffset) {
             return OptionalLong.empty();
         }
-        cursor.addScannedBoundaries(currentScan.computeBoundaries(truncationOffsets.stream()
-                .filter(offset -> offset <= scanEndOffset)
-                .reduce(compactedEnd, Math::max)));
+        cursor.addScannedBoundaries(currentScan.computeBoundaries(
+                new ClockBoundary(scanEndOffset, clockBoundaries.getFirst().time()),
+                truncationOffsets.stream()
+                        .filter(offset -> offset <= scanEndOffset)
+                        .reduce(compactedEnd, Math::max)));
         scan = null;
         return OptionalLong.of(submittedOffset);
     }
@@ -185,8 +206,17 @@ final class PartitionReader {
      * it submits anything, so that a restart on any machine rejects the same records.
      */
     boolean offerClockBoundary(long offset, long time) {
+        suspendedBoundaries.clear();
         ClockBoundary boundary = new ClockBoundary(Math.max(offset, submittedOffset), time);
         return cursor.tryAddClockBoundary(boundary) && clockBoundaries.add(boundary);
+    }
+
+    /** Records a boundary that the clock does not set, since it is suspended. */
+    void addSuspendedBoundary(long offset, long time) {
+        if (!suspendedBoundaries.isEmpty() && suspendedBoundaries.getLast().offset() >= offset) {
+            suspendedBoundaries.removeLast();
+        }
+        suspendedBoundaries.add(new ClockBoundary(offset, time));
     }
 
     /** Like {@link #offerClockBoundary}, for the knowledge that the records from {@code offset} on arrive after {@code time}. */
@@ -235,14 +265,38 @@ final class PartitionReader {
             scannedRecordsEndOffset = records.getLast().offset() + 1;
         }
         if (!rowRecords.isEmpty()) {
-            Supplier<RowChunk> task = converter.prepareConversion(
+            CompletableFuture<RowChunk> conversion = convertValues(
                     rowRecords.stream().map(ConsumerRecord::value).toList(),
                     rowRecords.stream().mapToLong(ConsumerRecord::offset).toArray());
             CompletableFuture<RowChunk> completion = target.addRecords(
-                            rowRecords.getFirst().offset(), CompletableFuture.supplyAsync(task))
+                            rowRecords.getFirst().offset(), conversion)
                     .thenApply(_ -> RowChunk.EMPTY);
             chunks.add(new PendingChunk(cursor, completion, _ -> Timestamps.END, submittedOffset, false));
         }
+    }
+
+    private CompletableFuture<RowChunk> convertValues(List<byte[]> values, long[] offsets) {
+        CompletableFuture<RowChunk> conversion =
+                CompletableFuture.supplyAsync(converter.prepareConversion(values, offsets));
+        ClockBoundary reached = null;
+        while (!suspendedBoundaries.isEmpty() && suspendedBoundaries.getFirst().offset() <= offsets[0]) {
+            reached = suspendedBoundaries.removeFirst();
+        }
+        if (reached == null) {
+            return conversion;
+        }
+        suspendedBoundaries.addFirst(reached);
+        long fromTime = cursor.getBoundary();
+        long toTime = reached.time();
+        return conversion.thenApply(chunk -> {
+            Batch rows = chunk.getRows();
+            if (!rows.isEmpty()
+                    && Arrays.stream(rows.times(), 0, rows.rowCount())
+                            .anyMatch(time -> fromTime <= time && time < toTime)) {
+                backlogListener.run();
+            }
+            return chunk;
+        });
     }
 
     /** Returns whether rows may be missing between the records before {@code fromOffset} and that at {@code toOffset}. */
@@ -277,9 +331,8 @@ final class PartitionReader {
         if (!values.isEmpty()) {
             submittedOffset = offsets.topLong() + 1;
             recordsEndOffset = submittedOffset;
-            Supplier<RowChunk> task = converter.prepareConversion(List.copyOf(values), offsets.toLongArray());
-            chunks.add(
-                    new PendingChunk(cursor, CompletableFuture.supplyAsync(task), recordTimes, submittedOffset, false));
+            CompletableFuture<RowChunk> conversion = convertValues(List.copyOf(values), offsets.toLongArray());
+            chunks.add(new PendingChunk(cursor, conversion, recordTimes, submittedOffset, false));
             values.clear();
             offsets.clear();
         }

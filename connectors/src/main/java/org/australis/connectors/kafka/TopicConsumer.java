@@ -11,12 +11,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.Metric;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -32,21 +34,23 @@ final class TopicConsumer implements AutoCloseable {
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
 
     private final KafkaInput input;
-    private final KafkaConsumer<byte[], byte[]> consumer;
-    /** Counts the connections that the consumer has ever opened. */
-    private final Metric connectionCount;
+    private final TopicProbe probe;
+    /** Where a replacement of {@link #consumer} continues. */
+    private final Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
 
-    private final LogValidator verifier;
+    private KafkaConsumer<byte[], byte[]> consumer;
+    /** Counts the connections that the consumer has ever opened. */
+    private Metric connectionCount;
+
+    private LogValidator verifier;
     private @Nullable Object verifiedConnectionCount;
 
-    TopicConsumer(KafkaInput input) {
+    TopicConsumer(KafkaInput input, TopicProbe probe) {
+        this.probe = probe;
         this.input = input;
         consumer = input.settings().createConsumer(input.group());
-        verifier = new LogValidator(input.settings());
-        connectionCount = consumer.metrics().values().stream()
-                .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
-                .findFirst()
-                .orElseThrow();
+        verifier = new LogValidator(input.settings(), probe);
+        connectionCount = findConnectionCount(consumer);
     }
 
     int fetchPartitionCount() {
@@ -55,7 +59,8 @@ final class TopicConsumer implements AutoCloseable {
 
     /** Assigns those of the topic's {@code partitionCount} partitions that are not assigned yet, and returns where each resumes. {@code localEnds} has what this machine has fetched, oldest first. */
     Map<TopicPartition, PartitionCheckpoint> assignNewPartitions(
-            int partitionCount, Uuid topicId, Map<Integer, List<PartitionCheckpoint.LogEnd>> localEnds) {
+            int partitionCount, Uuid topicId, Map<Integer, List<PartitionCheckpoint.LogEnd>> localEnds)
+            throws InterruptedException {
         List<TopicPartition> partitions = IntStream.range(0, partitionCount)
                 .mapToObj(index -> new TopicPartition(input.topic(), index))
                 .toList();
@@ -89,25 +94,38 @@ final class TopicConsumer implements AutoCloseable {
         verifier.discoverBrokers(input.topic());
         consumer.assign(partitions);
         checkpoints.forEach(
-                (partition, start) -> consumer.seek(partition, start.position().offset()));
-        try (LogValidator validator = new LogValidator(input.settings())) {
-            checkpoints.replaceAll((partition, start) -> validateCheckpoint(
-                    validator,
-                    partition,
-                    start,
-                    localEnds.getOrDefault(partition.partition(), List.of()),
-                    Objects.requireNonNull(firstOffsets.get(partition))));
+                (partition, start) -> seekToOffset(partition, start.position().offset()));
+        Map<TopicPartition, RecordFingerprint> intactRecords = new HashMap<>();
+        for (TopicPartition partition : newPartitions) {
+            localEnds.getOrDefault(partition.partition(), List.of()).stream()
+                    .flatMap(end -> Stream.ofNullable(end.lastRecord()))
+                    .forEach(last -> intactRecords.put(partition, last));
+        }
+        intactRecords.keySet().removeAll(verifier.findLostRecords(intactRecords).keySet());
+        try (LogValidator validator = new LogValidator(input.settings(), probe)) {
+            for (Map.Entry<TopicPartition, PartitionCheckpoint> entry : checkpoints.entrySet()) {
+                TopicPartition partition = entry.getKey();
+                entry.setValue(validateCheckpoint(
+                        validator,
+                        partition,
+                        entry.getValue(),
+                        localEnds.getOrDefault(partition.partition(), List.of()),
+                        intactRecords.get(partition),
+                        Objects.requireNonNull(firstOffsets.get(partition))));
+            }
         }
         return checkpoints;
     }
 
-    /** Seeks to where a partition resumes. After an unclean election or a power loss, its log may have other records at the fetched offsets. */
+    /** Seeks to where a partition resumes. After an unclean election or a power loss, its log may have other records at the fetched offsets. It is known to have {@code intactRecord}. */
     private PartitionCheckpoint validateCheckpoint(
             LogValidator validator,
             TopicPartition partition,
             PartitionCheckpoint start,
             List<PartitionCheckpoint.LogEnd> localEnds,
-            long firstOffset) {
+            @Nullable RecordFingerprint intactRecord,
+            long firstOffset)
+            throws InterruptedException {
         PartitionCheckpoint.LogEnd groupEnd = start.fetchEnd();
         long resumeOffset = start.position().offset();
         List<PartitionCheckpoint.LogEnd> ends = new ArrayList<>(localEnds);
@@ -117,7 +135,11 @@ final class TopicConsumer implements AutoCloseable {
         }
         PartitionCheckpoint checkpoint = start;
         for (PartitionCheckpoint.LogEnd end : ends) {
-            LogValidator.Divergence loss = validator.findDivergence(partition, end, firstOffset, resumeOffset);
+            LogValidator.Divergence loss = validator.findDivergence(
+                    partition,
+                    Objects.equals(end.lastRecord(), intactRecord) ? end.removeFingerprints() : end,
+                    firstOffset,
+                    resumeOffset);
             if (loss == null) {
                 checkpoint = checkpoint.withFetchEnd(end);
                 continue;
@@ -133,7 +155,7 @@ final class TopicConsumer implements AutoCloseable {
         }
         Optional<Integer> epoch =
                 Optional.ofNullable(checkpoint.fetchEnd()).map(PartitionCheckpoint.LogEnd::leaderEpoch);
-        consumer.seek(partition, new OffsetAndMetadata(checkpoint.position().offset(), epoch, ""));
+        seekToPosition(partition, new OffsetAndMetadata(checkpoint.position().offset(), epoch, ""));
         return checkpoint;
     }
 
@@ -161,7 +183,10 @@ final class TopicConsumer implements AutoCloseable {
 
     ConsumerRecords<byte[], byte[]> pollRecords(long timeoutNanos) {
         try {
-            return consumer.poll(Duration.ofMillis(Math.ceilDiv(timeoutNanos, Timestamps.MILLISECOND)));
+            ConsumerRecords<byte[], byte[]> records =
+                    consumer.poll(Duration.ofMillis(Math.ceilDiv(timeoutNanos, Timestamps.MILLISECOND)));
+            positions.putAll(records.nextOffsets());
+            return records;
         } catch (OffsetOutOfRangeException exception) {
             throw createLossError(exception);
         }
@@ -171,25 +196,71 @@ final class TopicConsumer implements AutoCloseable {
      * Throws if a broker has lost one of {@code lastRecords}. Call it after each poll, before its records count. A broker that is restored
      * from a copy keeps its leader epoch, so only a new connection shows that it may have changed. It waits while Kafka does not answer.
      */
-    void verifyRecords(Supplier<Map<TopicPartition, RecordFingerprint>> lastRecords) {
+    void verifyRecords(Supplier<Map<TopicPartition, RecordFingerprint>> lastRecords) throws InterruptedException {
         Object count = connectionCount.metricValue();
-        while (!count.equals(verifiedConnectionCount)) {
+        if (count.equals(verifiedConnectionCount)) {
+            return;
+        }
+        verifiedConnectionCount = count;
+        for (boolean isRetry = false; ; isRetry = true) {
             try {
-                lastRecords.get().forEach((partition, last) -> {
-                    if (!verifier.hasRecord(partition, last)) {
-                        throw new AustralisException(
-                                AustralisException.Code.NOT_FOUND, describeLoss(Map.of(partition, last.offset())));
+                if (isRetry) {
+                    List<Node> leaders = probe.listAnsweringLeaders(positions.keySet());
+                    if (leaders.isEmpty()) {
+                        // This fails if the topic is deleted, whereas a request for its offsets only times out.
+                        int _ = fetchPartitionCount();
+                    } else {
+                        replaceConsumers(input.settings().addBrokers(leaders));
                     }
-                });
-                verifiedConnectionCount = count;
+                }
+                Map<TopicPartition, Long> lostOffsets = verifier.findLostRecords(lastRecords.get());
+                if (!lostOffsets.isEmpty()) {
+                    throw new AustralisException(AustralisException.Code.NOT_FOUND, describeLoss(lostOffsets));
+                }
+                // This times out if only the reading consumer knows a later epoch than a leader's.
+                Map<TopicPartition, Long> _ = consumer.beginningOffsets(positions.keySet());
+                return;
             } catch (TimeoutException | OffsetOutOfRangeException exception) {
                 input.messages().accept("cannot verify the fetched records: " + exception.getMessage() + "; retrying");
             }
         }
     }
 
+    /** A consumer ignores a leader whose epoch is before one that it has seen, as after a restore. An admin client does not. */
+    private void replaceConsumers(KafkaSettings settings) {
+        KafkaConsumer<byte[], byte[]> unusedConsumer = settings.createConsumer(input.group());
+        try {
+            KafkaConsumer<byte[], byte[]> newConsumer = unusedConsumer;
+            // It must learn the leaders before the epochs of the positions.
+            Map<TopicPartition, Long> _ = newConsumer.beginningOffsets(positions.keySet());
+            newConsumer.assign(positions.keySet());
+            positions.forEach(newConsumer::seek);
+            unusedConsumer = consumer;
+            consumer = newConsumer;
+        } finally {
+            unusedConsumer.close(CloseOptions.timeout(TopicProbe.TIMEOUT));
+        }
+        connectionCount = findConnectionCount(consumer);
+        verifiedConnectionCount = null;
+        verifier.close();
+        verifier = new LogValidator(settings, probe);
+        verifier.discoverBrokers(input.topic());
+    }
+
+    private static Metric findConnectionCount(KafkaConsumer<?, ?> consumer) {
+        return consumer.metrics().values().stream()
+                .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
+                .findFirst()
+                .orElseThrow();
+    }
+
     void seekToOffset(TopicPartition partition, long offset) {
-        consumer.seek(partition, offset);
+        seekToPosition(partition, new OffsetAndMetadata(offset));
+    }
+
+    private void seekToPosition(TopicPartition partition, OffsetAndMetadata position) {
+        consumer.seek(partition, position);
+        positions.put(partition, position);
     }
 
     void setPaused(TopicPartition partition, boolean isPaused) {
@@ -226,7 +297,7 @@ final class TopicConsumer implements AutoCloseable {
 
     @Override
     public void close() {
-        try (verifier) {
+        try (LogValidator _ = verifier) {
             consumer.close(CloseOptions.timeout(TopicProbe.TIMEOUT));
         }
     }

@@ -62,35 +62,57 @@ final class TopicProbe implements AutoCloseable {
 
     /** Returns the end offsets, including the records in and behind open transactions. */
     Map<TopicPartition, Long> fetchHighWatermarks(Set<TopicPartition> partitions) throws InterruptedException {
-        return waitForResult(requestOffsets(partitions, new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED)))
+        return waitForResult(requestOffsets(
+                        partitions, OffsetSpec.latest(), new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED)))
                 .orElseThrow(() -> new KafkaException("cannot list the end offsets of topic '" + input.topic() + "'"));
     }
 
     /** Like {@link #fetchHighWatermarks}, but returns none if the brokers do not answer soon. */
     Map<TopicPartition, Long> probeHighWatermarks(Set<TopicPartition> partitions) throws InterruptedException {
-        ListOffsetsOptions options =
-                new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs((int) TIMEOUT.toMillis());
-        Map<TopicPartition, Long> offsets =
-                waitForResult(requestOffsets(partitions, options)).orElse(Map.of());
+        Map<TopicPartition, Long> offsets = waitForResult(
+                        requestOffsets(partitions, OffsetSpec.latest(), createProbeOptions()))
+                .orElse(Map.of());
         reportReachability(!offsets.isEmpty());
         return offsets;
     }
 
+    /** Returns the topic's leaders, or none unless those of all {@code partitions} answer soon. */
+    List<Node> listAnsweringLeaders(Set<TopicPartition> partitions) throws InterruptedException {
+        return probeHighWatermarks(partitions).isEmpty()
+                ? List.of()
+                : waitForResult(requestDescription()).stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .map(TopicPartitionInfo::leader)
+                        .filter(leader -> leader != null && !leader.isEmpty())
+                        .toList();
+    }
+
+    /** Returns no offsets if the brokers do not answer soon, or do not support {@code spec}. */
+    Map<TopicPartition, Long> probeOffsets(Set<TopicPartition> partitions, OffsetSpec spec)
+            throws InterruptedException {
+        if (partitions.isEmpty()) {
+            return Map.of();
+        }
+        KafkaFuture<Map<TopicPartition, Long>> request = requestOffsets(partitions, spec, createProbeOptions());
+        return isAnswered(request) && !request.isCompletedExceptionally()
+                ? waitForResult(request).orElseThrow()
+                : Map.of();
+    }
+
+    /** Returns nothing if the brokers do not answer soon. */
+    Optional<TopicDescription> probeDescription() throws InterruptedException {
+        DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs((int) TIMEOUT.toMillis());
+        return waitForResult(
+                        admin.describeTopics(List.of(input.topic()), options).allTopicNames())
+                .map(topics -> topics.get(input.topic()));
+    }
+
     /**
      * Returns whether new records can reach the high watermarks. Those stand still while an in-sync replica is down, or a
-     * partition has fewer than {@code min.insync.replicas}, although its leader answers. {@code answerListener} runs after the first of the requests.
+     * partition has fewer than {@code min.insync.replicas}, although its leader answers.
      */
-    boolean canReplicateRecords(Runnable answerListener) throws InterruptedException {
+    boolean canReplicateRecords(TopicDescription topic) throws InterruptedException {
         int timeoutMillis = (int) TIMEOUT.toMillis();
-        TopicDescription topic = waitForResult(admin.describeTopics(
-                                List.of(input.topic()), new DescribeTopicsOptions().timeoutMs(timeoutMillis))
-                        .allTopicNames())
-                .orElse(Map.of())
-                .get(input.topic());
-        if (topic == null) {
-            return false;
-        }
-        answerListener.run();
         Map<Integer, KafkaFuture<?>> requestsByFollower = new HashMap<>();
         int minInSyncCount = Integer.MAX_VALUE;
         for (TopicPartitionInfo partition : topic.partitions()) {
@@ -194,12 +216,14 @@ final class TopicProbe implements AutoCloseable {
         admin.close(Duration.ZERO);
     }
 
-    private KafkaFuture<Map<TopicPartition, Long>> requestOffsets(
-            Set<TopicPartition> partitions, ListOffsetsOptions options) {
+    private static ListOffsetsOptions createProbeOptions() {
+        return new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs((int) TIMEOUT.toMillis());
+    }
 
+    private KafkaFuture<Map<TopicPartition, Long>> requestOffsets(
+            Set<TopicPartition> partitions, OffsetSpec spec, ListOffsetsOptions options) {
         return admin.listOffsets(
-                        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())),
-                        options)
+                        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)), options)
                 .all()
                 .thenApply(results -> results.entrySet().stream()
                         .collect(Collectors.toMap(

@@ -83,7 +83,7 @@ final class TransactionRepairer {
                 consumer.seekToBeginning(List.of(statePartition));
                 stateTopic.resetState();
                 long stateEndOffset = transactions.fetchHighWatermark(statePartition);
-                visitRecords(consumer, statePartition, stateEndOffset, stateTopic::loadRecord);
+                visitRecords(consumer, statePartition, findOwnStateEnd(stateEndOffset), stateTopic::loadRecord);
                 OpenTransaction hangingOutput =
                         hanging.stream().filter(this::isOwnOutput).findFirst().orElse(null);
                 if (hangingOutput == null) {
@@ -156,6 +156,15 @@ final class TransactionRepairer {
                 && (hanging.description() != null
                         || ownProducerIds.contains(hanging.producer().producerId())
                         || hanging.startsIn(listStoredRanges()));
+    }
+
+    /** Another publisher's hanging transaction may wait for this one's repair. It need not be passed unless an own record follows it. */
+    private long findOwnStateEnd(long endOffset) throws InterruptedException {
+        TopicPartition partition = stateTopic.getPartition();
+        long stableOffset = Objects.requireNonNull(transactions
+                .fetchEndOffsets(List.of(partition), IsolationLevel.READ_COMMITTED)
+                .get(partition));
+        return stableOffset >= endOffset || hasOwnState(stableOffset, endOffset) ? endOffset : stableOffset;
     }
 
     private boolean hasOwnState(long startOffset, long endOffset) {

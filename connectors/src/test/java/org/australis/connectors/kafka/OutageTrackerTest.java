@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.australis.core.time.Timestamps;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutageTrackerTest {
@@ -54,6 +56,27 @@ class OutageTrackerTest {
         assertThat(tracker.findRemainingOutage(30 * Timestamps.SECOND)).isEqualTo(30 * Timestamps.SECOND);
         assertThat(tracker.recordAnswer(30 * Timestamps.SECOND)).isFalse();
         assertThat(tracker.findRemainingOutage(31 * Timestamps.SECOND)).isEqualTo(29 * Timestamps.SECOND);
+    }
+
+    @Test
+    void aShortOutageSuspendsTheClockForTenSecondsIfARequestHasFailed() {
+        assertThat(findFirstClockSecond(0)).isEqualTo(5);
+        tracker.recordRequest(false, 6 * Timestamps.SECOND);
+        assertThat(tracker.findRemainingOutage(6 * Timestamps.SECOND)).isEqualTo(10 * Timestamps.SECOND);
+        assertThat(findFirstClockSecond(7)).isEqualTo(7 + 10 + 5);
+        assertThat(findFirstClockSecond(24)).isEqualTo(24 + 2 + 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, 56", "1000, 135"})
+    void aBacklogExtendsTheSuspensionUpToTheDeliveryTimeout(long lastRowSecond, long expectedSecond) {
+        long second = 10;
+        for (; !tracker.recordAnswer(second * Timestamps.SECOND); second++) {
+            if (second <= lastRowSecond) {
+                tracker.recordBacklogRow(second * Timestamps.SECOND);
+            }
+        }
+        assertThat(second).isEqualTo(expectedSecond);
     }
 
     /** Until it reconnects, such a producer looks like one without rows. */

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,6 +42,7 @@ import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.StatementParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -79,15 +82,86 @@ class PartitionReaderTest {
         assertThat(boundaries.get(60)).isEqualTo(160);
     }
 
+    /** Each record from index 5 on arrives after a suspended boundary at second 500. The reader holds the rows of 100,000 offsets, and scans the rest. */
+    @ParameterizedTest
+    @CsvSource({"4, 100, 0", "5, 100, 1", "30, 100, 1", "30, 500, 0", "30, 9, 0"})
+    void aRowThatOnlyTheSuspensionAcceptsShowsABacklog(int rowIndex, long rowSecond, int expectedCount) {
+        PartitionCursor cursor = createDeferringCursor(PartitionCheckpoint.createAt(0));
+        cursor.advanceBoundary(10 * Timestamps.SECOND, "an earlier run");
+        Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
+        AtomicInteger backlogCount = new AtomicInteger();
+        PartitionReader reader = createReader(cursor, chunks, backlogCount::incrementAndGet);
+        reader.addSuspendedBoundary(5 * BACKLOG_OFFSET_STEP, 500 * Timestamps.SECOND);
+        for (int index = 0; index < 40; index++) {
+            reader.beginScanIfNeeded();
+            assertThat(reader.awaitsClockBoundary()).isFalse();
+            long offset = index * BACKLOG_OFFSET_STEP;
+            String value = "{\"ts\":\"" + Instant.ofEpochSecond(index == rowIndex ? rowSecond : 600) + "\"}";
+            assertThat(reader.submitFetch(List.of(createRecord(offset, 0, value, 0)), offset + BACKLOG_OFFSET_STEP))
+                    .isEmpty();
+            while (!chunks.isEmpty()) {
+                Batch _ = chunks.remove().takeRows(_ -> {});
+            }
+        }
+        assertThat(backlogCount).hasValue(expectedCount);
+    }
+
+    /** Each run may scan ahead, with or without a suspended clock, and is killed at a random fetch. */
     @Test
-    void theGapOfDeletedRecordsCoversAnotherProducersBacklog() {
-        assertThat(findGapEndSecond(100)).isGreaterThan(100 + 120);
+    void everyRowOfALongBacklogIsAcknowledgedOnceInSpiteOfCrashesInEitherPass() {
+        int secondPassCrashCount = 0;
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            int[] seconds = IntStream.range(0, RECORD_COUNT)
+                    .map(index -> 100 + index - random.nextInt(random.nextInt(30) == 0 ? 100 : 5))
+                    .toArray();
+            long clockOffset = random.nextInt(RECORD_COUNT / 2, RECORD_COUNT - 20) * BACKLOG_OFFSET_STEP;
+            long clockSecond = 100 + clockOffset / BACKLOG_OFFSET_STEP + 3;
+            List<Integer> expectedRows = IntStream.range(0, RECORD_COUNT)
+                    .filter(index -> index * BACKLOG_OFFSET_STEP < clockOffset || seconds[index] >= clockSecond)
+                    .boxed()
+                    .toList();
+            List<PartitionCheckpoint.ClockBoundary> clockBoundaries = List.of(
+                    new PartitionCheckpoint.ClockBoundary(clockOffset, clockSecond * Timestamps.SECOND),
+                    new PartitionCheckpoint.ClockBoundary(
+                            RECORD_COUNT * BACKLOG_OFFSET_STEP, 1000 * Timestamps.SECOND));
+            PartitionCheckpoint checkpoint = PartitionCheckpoint.createAt(0);
+            List<Integer> acknowledgedRows = new ArrayList<>();
+            for (int crash = 0; crash <= 6; crash++) {
+                int maxFetchCount = crash < 6 ? random.nextInt(RECORD_COUNT / 3) : 10 * RECORD_COUNT;
+                Run run = readBacklogUntilCrash(seconds, checkpoint, clockBoundaries, maxFetchCount, random);
+                assertThat(run.timesByRow().keySet()).as("seed %s", seed).allMatch(expectedRows::contains);
+                long acknowledgedTime = run.checkpoint().acknowledgedTime();
+                run.timesByRow().values().removeIf(time -> time >= acknowledgedTime);
+                acknowledgedRows.addAll(run.timesByRow().keySet());
+                // Before the first boundary of the clock, only a scan can have advanced the boundary.
+                secondPassCrashCount +=
+                        !run.timesByRow().isEmpty() && run.checkpoint().readOffset() < clockOffset ? 1 : 0;
+                checkpoint = PartitionCheckpoint.decodeOffset(run.checkpoint().encodeOffset(Uuid.ONE_UUID));
+            }
+            assertThat(acknowledgedRows.stream().sorted().toList())
+                    .as("seed %s", seed)
+                    .isEqualTo(expectedRows);
+        }
+        assertThat(secondPassCrashCount).isGreaterThan(50);
     }
 
     @Test
+    void theGapOfDeletedRecordsCoversAnotherProducersBacklog() {
+        assertThat(findGapEndSecond(100, 100)).isGreaterThan(100 + 120);
+    }
+
+    /** The record's timestamp is that of its append, or of a send after the outage. */
+    @Test
+    void theGapOfDeletedRecordsCoversABacklogUpToTheTimestampOfTheNextRecord() {
+        assertThat(findGapEndSecond(100, 700)).isEqualTo(700 + 120 + 1);
+    }
+
+    /** The record's timestamp is as old as its row. */
+    @Test
     @ExpectedToFail(value = "N2981", withExceptions = AssertionError.class)
     void theGapOfDeletedRecordsCoversABacklogOfOverTwoMinutes() {
-        assertThat(findGapEndSecond(100)).isGreaterThan(100 + 600);
+        assertThat(findGapEndSecond(100, 100)).isGreaterThan(100 + 600);
     }
 
     @Test
@@ -222,12 +296,18 @@ class PartitionReaderTest {
     }
 
     private static PartitionReader createReader(PartitionCursor cursor, Queue<PartitionReader.PendingChunk> chunks) {
+        return createReader(cursor, chunks, () -> {});
+    }
+
+    private static PartitionReader createReader(
+            PartitionCursor cursor, Queue<PartitionReader.PendingChunk> chunks, Runnable backlogListener) {
         return new PartitionReader(
                 cursor,
                 MessageConverter.createFactory("t", TABLE, LAYOUT, StreamAssigner.createEmpty(TABLE))
                         .apply(0),
                 Long.MAX_VALUE,
-                chunks);
+                chunks,
+                backlogListener);
     }
 
     private Run readRecords(
@@ -278,11 +358,8 @@ class PartitionReaderTest {
 
     /** Fetches one record at a time, and offers a clock boundary once the reader waits for one. Returns the boundary's second after each row. */
     private static List<Long> readBacklog(int[] seconds, PartitionLosses losses) {
-        DisorderFilter filter =
-                new BoundaryOptions(null, Timestamps.SECOND, 1).createFilter(TABLE, LAYOUT, chunk -> chunk);
-        filter.deferRows(OutageTracker.MAX_RECONNECT_NANOS);
         PartitionCursor cursor =
-                new PartitionCursor(filter, PartitionCheckpoint.createAt(0).withLosses(losses));
+                createDeferringCursor(PartitionCheckpoint.createAt(0).withLosses(losses));
         Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
         PartitionReader reader = createReader(cursor, chunks);
         long endOffset = seconds.length * BACKLOG_OFFSET_STEP;
@@ -307,13 +384,71 @@ class PartitionReaderTest {
         return boundaries;
     }
 
-    /** Returns where the gap ends if the first remaining row has {@code second}. */
-    private static long findGapEndSecond(long second) {
+    /** Follows the order of calls of the feed. It offers the first of {@code clockBoundaries} that no earlier run has committed. */
+    private static Run readBacklogUntilCrash(
+            int[] seconds,
+            PartitionCheckpoint start,
+            List<PartitionCheckpoint.ClockBoundary> clockBoundaries,
+            int maxFetchCount,
+            Random random) {
+        PartitionCursor cursor = createDeferringCursor(start);
+        Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
+        PartitionReader reader = createReader(cursor, chunks);
+        Deque<PartitionCheckpoint.ClockBoundary> offers = new ArrayDeque<>(clockBoundaries);
+        offers.removeIf(boundary -> boundary.time() <= start.findLatestBoundary());
+        int suspendedFetchCount = random.nextBoolean() ? random.nextInt(60) : 0;
+        Map<Integer, Long> timesByRow = new TreeMap<>();
+        long position = start.position().offset();
+        long endTime = clockBoundaries.getLast().time();
+        for (int fetch = 0;
+                fetch < maxFetchCount && Math.max(cursor.getBoundary(), start.acknowledgedTime()) < endTime;
+                fetch++) {
+            reader.beginScanIfNeeded();
+            int firstIndex = (int) Math.ceilDiv(position, BACKLOG_OFFSET_STEP);
+            int endIndex =
+                    Math.min(seconds.length, firstIndex + (reader.awaitsClockBoundary() ? 0 : random.nextInt(12)));
+            List<ConsumerRecord<byte[], byte[]>> records = IntStream.range(firstIndex, endIndex)
+                    .mapToObj(index -> createRecord(
+                            index * BACKLOG_OFFSET_STEP,
+                            0,
+                            "{\"ts\":\"" + Instant.ofEpochSecond(seconds[index]) + "\",\"n\":" + index + "}",
+                            0))
+                    .toList();
+            long nextPosition = endIndex * BACKLOG_OFFSET_STEP;
+            position = reader.submitFetch(records, nextPosition).orElse(nextPosition);
+            PartitionCheckpoint.ClockBoundary offer = offers.peekFirst();
+            if (offer != null && fetch < suspendedFetchCount) {
+                reader.addSuspendedBoundary(offer.offset(), offer.time());
+            } else if (offer != null && reader.offerClockBoundary(offer.offset(), offer.time())) {
+                offers.removeFirst();
+            }
+            while (!chunks.isEmpty()) {
+                Batch rows = chunks.remove().takeRows(_ -> {});
+                IntStream.range(0, rows.rowCount())
+                        .forEach(row -> timesByRow.put(rows.getInts(1)[row], rows.times()[row]));
+            }
+        }
+        return new Run(
+                timesByRow,
+                cursor.createCheckpoint(
+                        Timestamps.subtract(cursor.getBoundary(), random.nextInt(5) * Timestamps.SECOND),
+                        Availability.UNKNOWN));
+    }
+
+    private static PartitionCursor createDeferringCursor(PartitionCheckpoint start) {
         DisorderFilter filter =
                 new BoundaryOptions(null, Timestamps.SECOND, 1).createFilter(TABLE, LAYOUT, chunk -> chunk);
         filter.deferRows(OutageTracker.MAX_RECONNECT_NANOS);
-        PartitionCursor cursor = new PartitionCursor(filter, PartitionCheckpoint.createAt(0));
-        List<Long> _ = listBoundaries(cursor, new long[][] {{second, second}}, false);
+        return new PartitionCursor(filter, start);
+    }
+
+    /** Returns where the gap ends if the first remaining record has the timestamp {@code recordSecond} and a row of {@code rowSecond}. */
+    private static long findGapEndSecond(long rowSecond, long recordSecond) {
+        PartitionCursor cursor = createDeferringCursor(PartitionCheckpoint.createAt(7));
+        Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
+        String value = "{\"ts\":\"" + Instant.ofEpochSecond(rowSecond) + "\"}";
+        createReader(cursor, chunks).submitRecords(List.of(createRecord(7, recordSecond, value, 0)));
+        assertThat(chunks.remove().takeRows(_ -> {}).rowCount()).isOne();
         return cursor.getCompleteFrom() / Timestamps.SECOND;
     }
 
