@@ -10,8 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -23,6 +25,7 @@ import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.io.Capacities;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.streams.StreamMethods;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
@@ -178,6 +181,54 @@ class BackupAttemptTest {
             }
 
             assertThat(outputDirectory.toFile().list()).anyMatch(name -> name.matches("0+[1-9][_.].*"));
+        }
+    }
+
+    /** With a parallelism of 2, the last stage reads only the first, whose empty replicas have trimmed nothing. */
+    @ParameterizedTest
+    @CsvSource({"1, -0-0/output-0", "2, -1-0/output-0"})
+    void queryThatHasLostItsStateDoesNotReplaceItsBackup(int parallelism, String recordDirectory) throws Exception {
+        ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 1);
+        Path dataDirectory = clusterDirectory.getDataDirectory("n0");
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            cluster.getClient().executeSql("""
+                    CREATE TABLE t (ts TIMESTAMP(6), n INT, padding VARCHAR) WITH (retention = '1s');
+                    CREATE STREAM 's' INTO t WITH (start = '2020-01-01T00:00:00Z');
+                    CREATE QUERY q WITH (parallelism = %d) AS
+                    SELECT LAG(n) OVER (PARTITION BY MOD(n, 2) ORDER BY ts) AS previous_n FROM t""".formatted(parallelism));
+            fillChunk(cluster);
+            TestCluster.waitUntil(
+                    () -> findFile(dataDirectory, ".*/digests/[0-9]+_[0-9_-]+").isPresent());
+            takeBackup(cluster, _ -> {});
+        }
+        Directories.deleteRecursively(dataDirectory.resolve("fragments"));
+
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            TestCluster.waitUntil(() ->
+                    cluster.getClient().executeSql("SHOW QUERIES").toString().contains("lost its state"));
+
+            assertThatThrownBy(() -> takeBackup(cluster, _ -> {}, Duration.ofSeconds(5)))
+                    .hasMessageContainingAll(recordDirectory, "use another directory");
+        }
+    }
+
+    /** Sends one row per second until the ingest log has a sealed chunk, which can be trimmed. */
+    private static void fillChunk(TestCluster cluster) {
+        Random random = new Random(1);
+        byte[] padding = new byte[768 << 10];
+        try (Source source = cluster.getClient().openSource("t")) {
+            RowBuffer rows = new RowBuffer(source.getDefinition());
+            for (int row = 0; row < Capacities.DEFAULT.chunkBytes() / padding.length + 5; row++) {
+                Instant time = START.plusSeconds(row);
+                random.nextBytes(padding);
+                rows.appendRow(time, row, Base64.getEncoder().encodeToString(padding));
+                source.send(
+                                List.of("s"),
+                                Timestamps.fromInstant(time),
+                                Timestamps.fromInstant(time.plusSeconds(1)),
+                                rows.takeRows())
+                        .join();
+            }
         }
     }
 

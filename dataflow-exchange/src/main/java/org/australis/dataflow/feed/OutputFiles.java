@@ -11,13 +11,9 @@ import org.australis.core.time.Timestamps;
 public final class OutputFiles {
     private OutputFiles() {}
 
-    /** Adds the spans that a node could read from {@code file} to {@code spans}. One that {@code isIntact} and is sealed is not read. */
-    public static void collectIntactSpans(Storage.File file, String path, boolean isIntact, SpanSet spans) {
-        Span sealedSpan = BlockFile.findSealedSpan(path.substring(path.lastIndexOf('/') + 1));
-        if (isIntact && sealedSpan != null && file.size() > 0) {
-            spans.add(sealedSpan.from(), sealedSpan.to());
-            return;
-        }
+    /** Returns the spans that a node could read from {@code file}. */
+    public static SpanSet findIntactSpans(Storage.File file, String path) {
+        SpanSet spans = new SpanSet();
         RecordFile records = RecordFile.openForSalvage(file, path, FileFormats.OUTPUT_LOG);
         BlockFile.scanBlocks(
                 records,
@@ -25,5 +21,12 @@ public final class OutputFiles {
                 Timestamps.BEGINNING,
                 Timestamps.END,
                 (block, _) -> spans.add(block.getFirst().from(), block.getLast().to()));
+        return spans;
+    }
+
+    /** Returns whether {@code path} is that of a sealed file, and names more than {@code intactSpans}. No checksum shows a truncation. */
+    public static boolean lacksSealedSpan(String path, SpanSet intactSpans) {
+        Span sealedSpan = BlockFile.findSealedSpan(path.substring(path.lastIndexOf('/') + 1));
+        return sealedSpan != null && !intactSpans.contains(sealedSpan.from(), sealedSpan.to());
     }
 }

@@ -63,7 +63,9 @@ final class BackupAttempt {
         CatalogImage earlierImage = downloadCatalog().image();
         lineage.checkCatalog(earlierImage);
         requireResolvedDrops(earlierImage);
-        Map<String, List<Capture>> capturesByNode = captureFiles(earlierImage);
+        CapturePlanner planner =
+                new CapturePlanner(earlierImage.state(), sessions.getReports(), sessions.getId(), faults);
+        Map<String, List<Capture>> capturesByNode = captureFiles(planner.planRounds());
         StoredCatalog catalog = downloadCatalog();
         if (!catalog.image().hasSameDefinitions(earlierImage)) {
             throw BackupMethods.createRetryError("the catalog has changed while the files were captured");
@@ -76,7 +78,8 @@ final class BackupAttempt {
                 .flatMap(capture -> capture.logs().stream())
                 .toList();
         lineage.checkLogs(logs, catalog.image());
-        FileVerifier verifier = new FileVerifier(blocks, downloader.listPreviousFiles(), faults);
+        FileVerifier verifier =
+                new FileVerifier(blocks, downloader.listPreviousFiles(), faults, planner.getOutputLimits());
         List<StoredFile> files = ConcurrentTasks.mapAll(
                         List.copyOf(sessions.getReports().keySet()), node -> {
                             List<Capture> captures = capturesByNode.getOrDefault(node, List.of());
@@ -115,10 +118,9 @@ final class BackupAttempt {
                 files);
     }
 
-    private Map<String, List<Capture>> captureFiles(CatalogImage image) {
+    private Map<String, List<Capture>> captureFiles(List<Map<String, CaptureRequest>> rounds) {
         Map<String, List<Capture>> capturesByNode = new ConcurrentHashMap<>();
-        for (Map<String, CaptureRequest> round :
-                new CapturePlanner(image.state(), sessions.getReports(), sessions.getId(), faults).planRounds()) {
+        for (Map<String, CaptureRequest> round : rounds) {
             ConcurrentTasks.runAll(
                     round.entrySet(),
                     request -> capturesByNode

@@ -1,12 +1,15 @@
 package org.australis.server.backup;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.placement.PlacedFragment;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
@@ -27,6 +30,7 @@ final class CapturePlanner {
     private final Map<String, NodeReport> reportsByNode;
     private final long sessionId;
     private final CopyFaults faults;
+    private final Map<FragmentId, Long> outputLimits = new HashMap<>();
 
     CapturePlanner(CatalogSnapshot catalog, Map<String, NodeReport> reportsByNode, long sessionId, CopyFaults faults) {
         this.faults = faults;
@@ -55,6 +59,14 @@ final class CapturePlanner {
                 .toList();
     }
 
+    /**
+     * Returns the fragments whose selected replica may be unable to compute more output: its input or that of a producer is trimmed after the
+     * checkpoint, or its version is released. The value is the latest time at which the version's output can end. Call it after {@link #planRounds}.
+     */
+    Map<FragmentId, Long> getOutputLimits() {
+        return outputLimits;
+    }
+
     private CaptureRequest getRequest(Map<String, CaptureRequest> round, String node) {
         return round.computeIfAbsent(node, _ -> new CaptureRequest(sessionId, new ArrayList<>(), new ArrayList<>()));
     }
@@ -77,7 +89,7 @@ final class CapturePlanner {
                 fragment.listReplicas().stream().anyMatch(node -> !faults.hasDamage(node, directory));
         long durableEnd =
                 statuses.stream().mapToLong(FragmentStatus::checkpointTime).reduce(Timestamps.BEGINNING, Math::max);
-        return statuses.stream()
+        FragmentStatus selected = statuses.stream()
                 .filter(status -> haveAllAnswered || fragment.canReplaceSilentReplica(catalog, status, inputStart))
                 .filter(status -> status.stableFrontier() >= durableEnd
                         && !status.hasUnresolvedDamage()
@@ -85,10 +97,20 @@ final class CapturePlanner {
 
                 // Such a replica may also have copied a peer's state, and not have saved it yet.
                 .filter(status -> status.checkpointTime() >= Math.min(durableEnd, inputStart))
-                .map(FragmentStatus::node)
-                .filter(node -> !mayHaveIntactCopy || !faults.hasDamage(node, directory))
-                .min(faults.createNodeOrder(directory))
+                .filter(status -> !mayHaveIntactCopy || !faults.hasDamage(status.node(), directory))
+                .min(Comparator.comparing(FragmentStatus::node, faults.createNodeOrder(directory)))
                 .orElseThrow(() -> createMissingCopyError(fragment.formatName(), fragment.listReplicas()));
+        if (selected.checkpointTime() < inputStart
+                || !fragment.query().holdsInput(catalog)
+                || fragment.listProducers().stream()
+                        .map(CapturePlanner::createFragmentId)
+                        .anyMatch(outputLimits::containsKey)) {
+            RecordEndEntry recordEnd = RecordEndEntry.find(catalog, fragment.query());
+            outputLimits.put(
+                    createFragmentId(fragment),
+                    Math.min(fragment.query().span().to(), recordEnd == null ? Timestamps.END : recordEnd.end()));
+        }
+        return selected.node();
     }
 
     private long findRetainedFrom(String table) {

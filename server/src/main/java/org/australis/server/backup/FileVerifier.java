@@ -2,12 +2,15 @@ package org.australis.server.backup;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.feed.OutputFiles;
 import org.australis.ingest.RetainedCopy;
@@ -24,8 +27,12 @@ final class FileVerifier {
     private final BlockStore blocks;
     private final List<StoredFile> previousFiles;
     private final CopyFaults faults;
+    private final Map<FragmentId, Long> outputLimits;
 
-    FileVerifier(BlockStore blocks, List<StoredFile> previousFiles, CopyFaults faults) {
+    /** {@code outputLimits} is the result of {@link CapturePlanner#getOutputLimits}. */
+    FileVerifier(
+            BlockStore blocks, List<StoredFile> previousFiles, CopyFaults faults, Map<FragmentId, Long> outputLimits) {
+        this.outputLimits = outputLimits;
         this.blocks = blocks;
         this.previousFiles = previousFiles;
         this.faults = faults;
@@ -34,27 +41,45 @@ final class FileVerifier {
     /** Throws UNAVAILABLE unless {@code files} can be used. {@code replicas} has the status of each captured replica of {@code node}.
      * The result is {@code files} without the versions of the damaged ones, so that the next backup reads those again. */
     List<StoredFile> verifyFiles(String node, List<FragmentStatus> replicas, List<StoredFile> files) {
+        Map<StoredFile, SpanSet> spansByFile = files.stream()
+                .filter(file -> file.path().contains("/stable/"))
+                .collect(Collectors.toMap(file -> file, this::findIntactSpans));
         Set<StoredFile> damagedFiles = files.stream()
-                .filter(file -> !RecordFile.isIntact(new StoredFileReader(blocks, file)))
+                .filter(file -> !RecordFile.isIntact(new StoredFileReader(blocks, file))
+                        || OutputFiles.lacksSealedSpan(file.path(), spansByFile.getOrDefault(file, new SpanSet())))
                 .collect(Collectors.toSet());
         Set<String> refusedPaths = new TreeSet<>();
         Set<String> logDirectories = new HashSet<>();
         String advice = "";
         for (FragmentStatus replica : replicas) {
-            String directory = new FragmentId(replica.queryId(), replica.stage(), replica.partition()).toDirectory()
-                    + "/output-0/stable";
+            FragmentId id = new FragmentId(replica.queryId(), replica.stage(), replica.partition());
+            String directory = id.toDirectory() + "/output-0/stable";
             logDirectories.add(directory);
             List<StoredFile> logFiles = selectFiles(files, directory);
-            List<Span> lostSpans = findLostSpans(replica, findIntactSpans(logFiles, damagedFiles));
-            // A gap without a damaged file may be permanent. A replica with known damage is selected again only if all
-            // have damage.
-            if (!lostSpans.isEmpty() && isInPreviousBackup(directory, lostSpans)) {
+            SpanSet intactSpans = uniteSpans(logFiles.stream().map(spansByFile::get));
+            List<Span> gaps = findLostSpans(replica, intactSpans, Timestamps.BEGINNING);
+            List<Span> lostSpans =
+                    findLostSpans(replica, intactSpans, outputLimits.getOrDefault(id, Timestamps.BEGINNING));
+            if (lostSpans.isEmpty()) {
+                continue;
+            }
+            SpanSet previousSpans =
+                    uniteSpans(selectFiles(previousFiles, directory).stream().map(this::findIntactSpans));
+            if (lostSpans.stream()
+                    .anyMatch(span ->
+                            !previousSpans.intersect(span.from(), span.to()).isEmpty())) {
                 refusedPaths.add(directory + "/");
                 advice = "; the previous backup has those rows, so use another directory if no replica can repair them";
-            } else if (!lostSpans.isEmpty()
-                    && logFiles.stream().anyMatch(damagedFiles::contains)
-                    && !faults.hasDamage(node, directory)) {
-                refusedPaths.add(directory + "/");
+            } else if (!gaps.isEmpty() && !faults.hasDamage(node, directory)) {
+                // A gap that the previous backup has accepted is permanent, unless a file is damaged. A replica with
+                // known
+                // damage is selected again only if all have damage.
+                boolean isAcceptedGap = !previousSpans
+                        .intersect(gaps.getLast().to(), Timestamps.END)
+                        .isEmpty();
+                if (!isAcceptedGap || logFiles.stream().anyMatch(damagedFiles::contains)) {
+                    refusedPaths.add(directory + "/");
+                }
             }
         }
         // A status has only the span of the first output.
@@ -85,27 +110,21 @@ final class FileVerifier {
         }
     }
 
-    /** Returns the spans that {@code replica} would lack after a restore. It computes those after its checkpoint again. */
-    private static List<Span> findLostSpans(FragmentStatus replica, SpanSet intactSpans) {
+    /** Returns the spans that {@code replica} would lack after a restore. It computes those after its checkpoint and {@code minEnd} again. */
+    private static List<Span> findLostSpans(FragmentStatus replica, SpanSet intactSpans, long minEnd) {
         Span last = intactSpans.findLast();
         long end = last == null ? replica.checkpointTime() : Math.max(replica.checkpointTime(), last.to());
-        return intactSpans.findGaps(replica.retainedFrom(), Math.max(replica.retainedFrom(), end));
+        return intactSpans.findGaps(replica.retainedFrom(), Math.max(replica.retainedFrom(), Math.max(minEnd, end)));
     }
 
-    private boolean isInPreviousBackup(String directory, List<Span> spans) {
-        List<StoredFile> files = selectFiles(previousFiles, directory);
-        SpanSet previousSpans = findIntactSpans(files, Set.copyOf(files));
-        return spans.stream()
-                .anyMatch(
-                        span -> !previousSpans.intersect(span.from(), span.to()).isEmpty());
+    private SpanSet findIntactSpans(StoredFile file) {
+        return OutputFiles.findIntactSpans(new StoredFileReader(blocks, file), file.path());
     }
 
-    /** Only the files that are not in {@code suspectFiles} are known to be intact. */
-    private SpanSet findIntactSpans(List<StoredFile> files, Set<StoredFile> suspectFiles) {
-        SpanSet spans = new SpanSet();
-        files.forEach(file -> OutputFiles.collectIntactSpans(
-                new StoredFileReader(blocks, file), file.path(), !suspectFiles.contains(file), spans));
-        return spans;
+    private static SpanSet uniteSpans(Stream<SpanSet> sets) {
+        SpanSet union = new SpanSet();
+        sets.forEach(spans -> spans.toList().forEach(span -> union.add(span.from(), span.to())));
+        return union;
     }
 
     private static List<StoredFile> selectFiles(List<StoredFile> files, String directory) {

@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.wire.WireWriter;
+import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.feed.Segment;
 import org.australis.ingest.RetainedCopy;
 import org.australis.ingest.log.LogGap;
@@ -87,6 +89,47 @@ class FileVerifierTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void truncatedSealedFileNeverReplacesItsIntactCopy(int remainingBlockCount) {
+        List<StoredFile> previous = List.of(storeFile(SEALED_NAME, 0, 3, NO_DAMAGE));
+        List<StoredFile> files = List.of(storeFile(SEALED_NAME, 0, remainingBlockCount, NO_DAMAGE));
+
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThatThrownBy(() -> verifyFiles(previous, files)).hasMessageContaining("use another directory");
+        }
+    }
+
+    /** The second attempt selects this replica again only if the others are damaged too. */
+    @ParameterizedTest
+    @ValueSource(strings = {"missing", "empty", "truncated"})
+    void firstBackupTakesAnIncompleteRecordOnlyAtTheSecondAttempt(String damage) {
+        List<StoredFile> files = switch (damage) {
+            case "missing" -> List.of();
+            case "empty" -> List.of(new StoredFile(DIRECTORY + SEALED_NAME, 0, "", List.of()));
+            default -> List.of(storeFile(SEALED_NAME, 0, 1, NO_DAMAGE));
+        };
+
+        assertThatThrownBy(() -> verifyFiles(List.of(), files)).hasMessageContaining("has damage");
+        assertThatCode(() -> verifyFiles(List.of(), files)).doesNotThrowAnyException();
+    }
+
+    /** A running replica may be behind the one that the previous backup has copied. */
+    @ParameterizedTest
+    @CsvSource({"-1, false", "3, false", "4, true"})
+    void laterOutputOfThePreviousBackupIsKeptIfTheReplicaCannotComputeIt(long outputLimit, boolean isRefused) {
+        FileVerifier verifier = new FileVerifier(
+                new BlockStore(backupDirectory),
+                List.of(storeFile(OPEN_NAME, 0, 5, NO_DAMAGE)),
+                faults,
+                outputLimit < 0 ? Map.of() : Map.of(new FragmentId(1, 0, 0), outputLimit));
+
+        Throwable error = catchThrowable(
+                () -> verifier.verifyFiles("n0", REPLICAS, List.of(storeFile(OPEN_NAME, 0, 3, NO_DAMAGE))));
+
+        assertThat(error == null ? "" : error.getMessage()).matches(isRefused ? ".*use another directory.*" : "");
+    }
+
     @Test
     void previousFileWithADamagedBlockStillProtectsItsOtherRows() {
         byte[] bytes = new BlockStore(backupDirectory)
@@ -108,7 +151,7 @@ class FileVerifierTest {
         List<StoredFile> files =
                 List.of(storeFile(OPEN_NAME, 0, 3, 1), storeFile("000000000001.repair", 1, 2, NO_DAMAGE));
 
-        assertThat(new FileVerifier(new BlockStore(backupDirectory), List.of(), faults)
+        assertThat(new FileVerifier(new BlockStore(backupDirectory), List.of(), faults, Map.of())
                         .verifyFiles("n0", REPLICAS, files))
                 .extracting(StoredFile::version)
                 .containsExactly("", files.getLast().version());
@@ -151,8 +194,8 @@ class FileVerifierTest {
         // A header, three entries, and the index.
         List.of(5, 1, 1, 1, 0xFF).forEach(tag -> records.append(new byte[] {tag.byteValue()}));
         records.close();
-        FileVerifier verifier =
-                new FileVerifier(new BlockStore(backupDirectory), List.of(storeBytes(path, readBytes(path))), faults);
+        FileVerifier verifier = new FileVerifier(
+                new BlockStore(backupDirectory), List.of(storeBytes(path, readBytes(path))), faults, Map.of());
 
         Throwable error = catchThrowable(
                 () -> verifier.verifyGap("n0", new PartitionGap(partition, new LogGap(firstIndex, endIndex, 0))));
@@ -167,7 +210,8 @@ class FileVerifierTest {
     }
 
     private void verifyFiles(List<StoredFile> previous, List<StoredFile> files) {
-        new FileVerifier(new BlockStore(backupDirectory), previous, faults).verifyFiles("n0", REPLICAS, files);
+        new FileVerifier(new BlockStore(backupDirectory), previous, faults, Map.of())
+                .verifyFiles("n0", REPLICAS, files);
     }
 
     private StoredFile storeFile(String name, int from, int to, int damagedTime) {
