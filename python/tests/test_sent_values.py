@@ -3,7 +3,9 @@
 import itertools
 import time
 from collections.abc import Iterator
+from datetime import UTC
 from typing import Any
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import pandas as pd
@@ -16,6 +18,7 @@ from astropy.utils.masked import Masked
 from test_client import SECOND, START, create_table, read_values
 
 from australis import AustralisError, Client
+from australis._encoding import convert_to_times
 from australis._time import convert_to_nanoseconds
 
 SOURCE_ID = 5853498713190525697
@@ -195,6 +198,13 @@ def test_ambiguous_boundary_is_refused(client: Client, index: int, text: str) ->
     writer = create_table(client, f"ambiguous_boundary_{index}", "id BIGINT")
     with pytest.raises(AustralisError, match="ISO 8601"):
         writer.send_boundary(text)
+
+
+def test_datetimes_of_a_repeated_hour_are_distinct_instants() -> None:
+    instants = pd.date_range("2025-10-25T22:00", periods=36, freq="10min", unit="ns").repeat(16)
+    values = [instant.replace(tzinfo=UTC).astimezone(ZoneInfo("Europe/Berlin")) for instant in instants.to_pydatetime()]
+
+    assert list(convert_to_times(pd.Series(values, dtype=object))) == list(instants)
 
 
 @pytest.mark.parametrize("zone", ["UTC+3", "UTC +3", "GMT-03:00"])

@@ -150,6 +150,7 @@ class Client:
         timing = overrides = AlertTiming(
             _convert_duration("withdraw_after", withdraw_after), _convert_duration("forget_after", forget_after)
         )
+        has_reported_unbounded_delay = False
         with (
             closing(AlertStore(state_file, description, convert_to_nanoseconds(start, BEGINNING))) as store,
             RecordLease(self._transport, description, store.frontier, is_resumable=bool(state_file)) as lease,
@@ -161,7 +162,10 @@ class Client:
             try:
                 for event in events:
                     if event["type"] == "alert_timing":
-                        timing = _resolve_timing(query, event, overrides)
+                        timing = _resolve_timing(event, overrides)
+                        if timing.withdrawal_delay_nanos is None and not has_reported_unbounded_delay:
+                            has_reported_unbounded_delay = True
+                            _report_unbounded_delay(query)
                     is_last = convert_to_nanoseconds(event.get("to"), END) == end
                     yield from store.deliver_event(
                         event, replace(timing, withdrawal_delay_nanos=0) if is_last else timing
@@ -232,16 +236,17 @@ def _convert_duration(name: str, duration: timedelta | None) -> int | None:
     return nanoseconds
 
 
-def _resolve_timing(query: str, event: dict[str, Any], overrides: AlertTiming) -> AlertTiming:
+def _resolve_timing(event: dict[str, Any], overrides: AlertTiming) -> AlertTiming:
     """Return the timing of an `alert_timing` event, with those of `overrides` that are not None."""
-    timing = AlertTiming(**{name: event[name] if nanos is None else nanos for name, nanos in asdict(overrides).items()})
-    if timing.withdrawal_delay_nanos is None:
-        LOG.warning(
-            "A correction can extend a session of query %r without limit, so no alert is withdrawn before the record "
-            "ends; pass the longest session as withdraw_after",
-            query,
-        )
-    return timing
+    return AlertTiming(**{name: event[name] if nanos is None else nanos for name, nanos in asdict(overrides).items()})
+
+
+def _report_unbounded_delay(query: str) -> None:
+    LOG.warning(
+        "An alert of query %r is withdrawn only after all sessions that were open at its time have ended; to wait for "
+        "a fixed time instead, pass withdraw_after",
+        query,
+    )
 
 
 def _read_token(directory: Path) -> str:

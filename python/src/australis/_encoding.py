@@ -83,7 +83,8 @@ def _parse_times(values: "pd.Series[Any]") -> "pd.Series[Any]":
     has_zone = np.array([isinstance(value, str) and bool(_ZONE_PATTERN.search(value)) for value in values], bool)
     times = np.empty(len(values), "datetime64[ns]")
     for selection in (has_zone, ~has_zone):
-        parsed = pd.to_datetime(values[selection], utc=True, format="ISO8601")
+        # The cache would confuse the two datetimes of a repeated hour, which compare equal.
+        parsed = pd.to_datetime(values[selection], utc=True, format="ISO8601", cache=False)
         times[selection] = parsed.dt.tz_convert(None).dt.as_unit("ns").to_numpy()
     return pd.Series(times, index=values.index, name=values.name)
 

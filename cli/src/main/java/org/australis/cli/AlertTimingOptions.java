@@ -43,15 +43,15 @@ final class AlertTimingOptions {
         return idRetention == null ? null : idRetention.toNanos();
     }
 
-    /** Says once if no alert of {@code query} will be withdrawn before its record ends. */
+    /** Says once if an open session of {@code query} delays its withdrawals. */
     void reportUnboundedDelay(QueryDescription query, PrintWriter errors) {
         if (!hasReportedUnboundedDelay
                 && withdrawalDelay == null
                 && query.alertTiming().withdrawalDelayNanos() == Timestamps.END) {
             hasReportedUnboundedDelay = true;
-            errors.println(
-                    query.name() + ": a correction can extend a session without limit, so no alert is withdrawn before"
-                            + " the record ends; pass the longest session as --withdraw-after");
+            errors.println(query.name()
+                    + ": an alert is withdrawn only after all sessions that were open at its time have ended;"
+                    + " to wait for a fixed time instead, pass --withdraw-after");
         }
     }
 }

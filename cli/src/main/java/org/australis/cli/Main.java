@@ -60,7 +60,10 @@ public final class Main {
         PrintWriter output = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
         CommandLine commandLine = createCommandLine(arguments).setOut(output);
         int exitCode = commandLine.execute(arguments);
-        commandLine.getOut().flush();
+        if (output.checkError() && exitCode == CommandLine.ExitCode.OK) {
+            System.err.println("error: cannot write to standard output");
+            exitCode = CommandLine.ExitCode.SOFTWARE;
+        }
         System.exit(exitCode);
     }
 

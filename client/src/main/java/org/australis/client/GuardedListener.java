@@ -44,6 +44,16 @@ final class GuardedListener implements QueryListener {
     }
 
     @Override
+    public boolean needsWithdrawalDelay() {
+        return callListener(listener::needsWithdrawalDelay, false);
+    }
+
+    @Override
+    public void onWithdrawalDelay(long frontier, long delayNanos) {
+        runCallback(() -> listener.onWithdrawalDelay(frontier, delayNanos));
+    }
+
+    @Override
     public List<String> selectReplicas(List<String> outputNodes) {
         return callListener(() -> listener.selectReplicas(outputNodes), outputNodes);
     }

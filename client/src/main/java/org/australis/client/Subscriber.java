@@ -11,6 +11,7 @@ import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowOrder;
 import org.australis.core.schema.AlertTiming;
 import org.australis.core.time.Timestamps;
@@ -32,7 +33,11 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     /** The reading thread sorts larger events, since the event loop can be that of a node. */
     private static final int MAX_SORTED_ROW_COUNT = 8_192;
 
-    private record QueuedEvent(QueryEvent event, long latestVersionId) {}
+    /** {@code withdrawalDelayNanos} replaces that of the query for this event, unless it is null. */
+    private record QueuedEvent(
+            QueryEvent event,
+            long latestVersionId,
+            @Nullable Long withdrawalDelayNanos) {}
 
     private final ClientLoop loop;
     private final Subscription subscription;
@@ -55,6 +60,8 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     private boolean isClosedByCaller;
     private @Nullable QueryDescription query;
     private AlertTiming alertTiming = AlertTiming.UNBOUNDED;
+    private boolean needsWithdrawalDelay;
+    private @Nullable Long returnedWithdrawalDelayNanos;
     private @Nullable AustralisException failure;
     private boolean paused;
     private boolean isResumable = true;
@@ -82,7 +89,17 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     /** Returns the timing that holds for the events so far. Unlike that of {@link #getQuery}, it follows replacements. */
     public AlertTiming getAlertTiming() {
         synchronized (monitor) {
-            return alertTiming;
+            return alertTiming.withOverrides(returnedWithdrawalDelayNanos, null);
+        }
+    }
+
+    /**
+     * For a query with an unbounded withdrawal delay, adds a stable event with an empty span when sessions have ended. For that
+     * event, {@link #getAlertTiming} has a bounded delay.
+     */
+    public void enableWithdrawalEvents() {
+        synchronized (monitor) {
+            needsWithdrawalDelay = true;
         }
     }
 
@@ -97,6 +114,13 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     public boolean hasQueuedEvent() {
         synchronized (monitor) {
             return !events.isEmpty();
+        }
+    }
+
+    /** Returns whether {@link #next} would sort a large event, which can take seconds. */
+    public boolean needsSorting() {
+        synchronized (monitor) {
+            return !events.isEmpty() && isUnsorted(events.getFirst().event());
         }
     }
 
@@ -150,6 +174,7 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
             QueuedEvent queued = events.remove();
             QueryEvent event = queued.event();
             returnedVersionId = queued.latestVersionId();
+            returnedWithdrawalDelayNanos = queued.withdrawalDelayNanos();
             if (event instanceof QueryEvent.Stable stable) {
                 returnedPosition = stable.to();
             }
@@ -303,15 +328,30 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
         }
 
         @Override
-        public void onEvent(QueryEvent event) {
+        public boolean needsWithdrawalDelay() {
             synchronized (monitor) {
+                return needsWithdrawalDelay;
+            }
+        }
+
+        @Override
+        public void onWithdrawalDelay(long frontier, long delayNanos) {
+            enqueueEvent(new QueryEvent.Stable(frontier, frontier, Batch.EMPTY), delayNanos);
+        }
+
+        @Override
+        public void onEvent(QueryEvent event) {
+            enqueueEvent(event, null);
+        }
+
+        private void enqueueEvent(QueryEvent event, @Nullable Long withdrawalDelayNanos) {
+            synchronized (monitor) {
+                QueuedEvent queued = new QueuedEvent(event, latestVersionId, withdrawalDelayNanos);
                 // Heartbeats continue during a pause, and must not accumulate.
-                if (ended
-                        || (event instanceof QueryEvent.Status
-                                && new QueuedEvent(event, latestVersionId).equals(events.peekLast()))) {
+                if (ended || (event instanceof QueryEvent.Status && queued.equals(events.peekLast()))) {
                     return;
                 }
-                events.add(new QueuedEvent(event, latestVersionId));
+                events.add(queued);
                 queuedBytes += estimateBytes(event);
                 updateHeldBytes();
                 if (event instanceof QueryEvent.Stable stable && stable.to() == Timestamps.END) {

@@ -127,6 +127,9 @@ public final class FragmentHost {
                         _ -> CompletableFuture.completedFuture(meter.takeLoad(replicas, queries)));
         endpoint.rpc()
                 .register(AdminMethods.LEASE_RECORD, lease -> CompletableFuture.completedFuture(leaseRecord(lease)));
+        endpoint.rpc()
+                .register(
+                        OpenSessions.LIST_OPEN_SESSIONS, id -> CompletableFuture.completedFuture(listOpenSessions(id)));
         catalog.addListener(this::applyCatalog);
         applyCatalog(catalog.getSnapshot());
         frontiers.synchronizeCatalog(catalog);
@@ -213,6 +216,14 @@ public final class FragmentHost {
     private List<TableEntry.Stream> listTableStreams(String tableName) {
         TableEntry table = catalog.getSnapshot().find(TableEntry.KIND, tableName);
         return table == null ? List.of() : table.streams();
+    }
+
+    private OpenSessions listOpenSessions(long queryId) {
+        return new OpenSessions(replicas.entrySet().stream()
+                .filter(entry ->
+                        entry.getKey().queryId() == queryId && !entry.getValue().isClosed())
+                .map(entry -> entry.getValue().getOpenSessions())
+                .toList());
     }
 
     private boolean leaseRecord(AdminMethods.RecordLease lease) {

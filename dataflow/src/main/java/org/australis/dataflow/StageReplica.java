@@ -203,6 +203,11 @@ final class StageReplica implements MemoryGuard.Replica {
                 costMeter.getCost());
     }
 
+    OpenSessions.Replica getOpenSessions() {
+        StableState state = lifecycle.getState().stableState();
+        return new OpenSessions.Replica(id.stage(), id.partition(), state.getOpenSessionStart(), state.getCursor());
+    }
+
     ReplicaOutput getOutput() {
         return output;
     }

@@ -416,6 +416,15 @@ final class OperatorPipeline implements Pipeline {
     }
 
     @Override
+    public long getOpenSessionStart() {
+        long start = Timestamps.END;
+        for (Operator operator : operators) {
+            start = Math.min(start, operator.getOpenSessionStart());
+        }
+        return start;
+    }
+
+    @Override
     public long getErrorCount() {
         long total = 0;
         for (Operator operator : operators) {

@@ -59,6 +59,9 @@ public interface Pipeline {
     /** Call it only between {@link #advance} and the next {@link #accept}. */
     StateFootprint measureFootprint();
 
+    /** Returns a time before which no input row of a session operator, by its result time, is in an open session, or {@code Timestamps.END}. */
+    long getOpenSessionStart();
+
     /** Returns how many expression evaluations failed and yielded NULL. */
     long getErrorCount();
 }

@@ -51,6 +51,7 @@ class ProtocolAuthorizationTest extends AuthorizationFixture {
             Map.entry("revoke_token", "admin"),
             Map.entry("check_node_stop", "admin read ingest"),
             Map.entry("describe_versions", "admin read"),
+            Map.entry("get_session_progress", "admin read"),
             Map.entry("lease_record", "admin read"),
             Map.entry("force_vote", "admin"),
             Map.entry("release_cluster", "admin"),

@@ -88,6 +88,10 @@ public final class AdminClient {
         return callIdempotent(AdminMethods.DESCRIBE_VERSIONS, new NameRequest(query));
     }
 
+    public CompletableFuture<AdminMethods.SessionProgress> getSessionProgress(String query) {
+        return callIdempotent(AdminMethods.GET_SESSION_PROGRESS, new NameRequest(query));
+    }
+
     /** Returns the status of one query, or of the whole cluster if {@code query} is empty. */
     public CompletableFuture<ClusterStatus> getStatus(String query) {
         return callIdempotent(AdminMethods.GET_STATUS, new NameRequest(query));

@@ -41,6 +41,9 @@ public final class AlertSubscriber implements AutoCloseable {
             }
             long firstId = storedQuery == null ? RecordCursor.ANY_QUERY : storedQuery.firstId();
             subscriber = client.subscribe(query, new RecordCursor(firstId, store.getStableFrontier(), options.until()));
+            if (options.withdrawalDelayNanos() == null) {
+                subscriber.enableWithdrawalEvents();
+            }
             updateResumePosition();
         } catch (RuntimeException exception) {
             store.close();

@@ -19,6 +19,14 @@ public interface QueryListener {
 
     void onEvent(QueryEvent event);
 
+    /** Returns whether to call {@link #onWithdrawalDelay} if the query's plans give no withdrawal delay. */
+    default boolean needsWithdrawalDelay() {
+        return false;
+    }
+
+    /** No later row belongs to an alert that is more than {@code delayNanos} before {@code frontier}, the end of the stable events. */
+    default void onWithdrawalDelay(long frontier, long delayNanos) {}
+
     /** An event with more rows than this and one version arrives unsorted, for a listener that sorts it outside the event loop. */
     default int getMaxSortedRowCount() {
         return Integer.MAX_VALUE;

@@ -52,6 +52,7 @@ public final class QuerySubscription {
     private final StatusTracker statusTracker;
     private final StallDetector stallDetector;
     private final RecordLeaseRenewer leases;
+    private final SessionEndTracker sessionEnds;
 
     private AdminMethods.@Nullable QueryDescription query;
     private @Nullable Feed feed;
@@ -65,6 +66,7 @@ public final class QuerySubscription {
 
     private long lastEventNanos;
     private long nextDescribeNanos;
+    private long deliveredFrontier;
     private boolean hasDeliveredStable;
     private boolean hasDeliveredSpan;
     private boolean isPauseRequested;
@@ -87,6 +89,7 @@ public final class QuerySubscription {
         this.queryName = queryName;
         this.cursor = cursor;
         from = cursor.from();
+        deliveredFrontier = from;
         this.listener = listener;
         admin = new AdminClient(endpoint);
         statusTracker = new StatusTracker(endpoint.environment().clock());
@@ -94,6 +97,7 @@ public final class QuerySubscription {
         long readerId = endpoint.environment().random().nextLong();
         spoolDirectory = SPOOL_ROOT + "/" + Long.toHexString(readerId);
         leases = new RecordLeaseRenewer(endpoint, readerId);
+        sessionEnds = new SessionEndTracker(endpoint.environment().clock(), () -> admin.getSessionProgress(queryName));
         lastEventNanos = endpoint.monotonicNanos();
         pollTimer = endpoint.scheduler().scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
         describeQuery();
@@ -401,6 +405,18 @@ public final class QuerySubscription {
         if (!paused && now - lastEventNanos > KEEPALIVE_NANOS) {
             deliver(statusTracker.getStatus());
         }
+        if (!paused && !closed && versions != null) {
+            pollSessionEnds(versions.versions().getLast());
+        }
+    }
+
+    private void pollSessionEnds(AdminMethods.QueryDescription latestVersion) {
+        if (latestVersion.alertTiming().withdrawalDelayNanos() == Timestamps.END && listener.needsWithdrawalDelay()) {
+            long inputEnd = sessionEnds.pollInputEnd(latestVersion.id(), deliveredFrontier);
+            if (inputEnd != Timestamps.BEGINNING) {
+                listener.onWithdrawalDelay(deliveredFrontier, Timestamps.subtract(deliveredFrontier, inputEnd));
+            }
+        }
     }
 
     /** Returns whether so much stable output waits for the reader that the replicas must not be read. Reading resumes at half of that. */
@@ -584,7 +600,10 @@ public final class QuerySubscription {
 
     private void deliver(QueryEvent event) {
         if (!closed) {
-            hasDeliveredStable |= event instanceof QueryEvent.Stable;
+            if (event instanceof QueryEvent.Stable stable) {
+                hasDeliveredStable = true;
+                deliveredFrontier = stable.to();
+            }
             hasDeliveredSpan |= !(event instanceof QueryEvent.Status);
             lastEventNanos = endpoint.monotonicNanos();
             listener.onEvent(event);

@@ -171,6 +171,9 @@ public final class KafkaPublisher {
         Subscriber subscriber =
                 client.subscribe(output.query(), new RecordCursor(stateTopic.getFirstId(), startTime, Timestamps.END));
         subscriber.setResumePosition(startTime);
+        if (output.publishesChanges() && output.withdrawalDelayNanos() == null) {
+            subscriber.enableWithdrawalEvents();
+        }
         replaceSubscriber(subscriber);
         long commitNanos = System.nanoTime();
         while (subscriber.hasNext()) {

@@ -138,6 +138,11 @@ final class LaneOperators {
         return scans.stream().mapToLong(scan -> scan.getCursor()).reduce(stage.getCursor(), Math::min);
     }
 
+    /** A scan has no session. */
+    long findOpenSessionStart() {
+        return stage.findOpenSessionStart();
+    }
+
     List<StateFootprint> measureFootprints() {
         List<StateFootprint> footprints = new ArrayList<>(1 + scans.size());
         stage.collectFootprint(footprints);

@@ -22,6 +22,7 @@ final class LaneState implements StableState {
 
     private @Nullable LaneStep step;
     private long stageCursor;
+    private long openSessionStart;
     private long stateBytes;
     private List<StateFootprint> footprints = List.of();
     private long reservedBytes;
@@ -126,6 +127,7 @@ final class LaneState implements StableState {
         LaneOperators current = getOperators();
         program = current.getProgram();
         stageCursor = current.getStageCursor();
+        openSessionStart = current.findOpenSessionStart();
         stateBytes = current.estimateStateBytes();
         footprints = current.measureFootprints();
     }
@@ -166,6 +168,11 @@ final class LaneState implements StableState {
     @Override
     public long getStateBytes() {
         return stateBytes;
+    }
+
+    @Override
+    public long getOpenSessionStart() {
+        return openSessionStart;
     }
 
     @Override

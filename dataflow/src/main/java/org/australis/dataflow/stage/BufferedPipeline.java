@@ -43,6 +43,11 @@ public final class BufferedPipeline {
         return pipeline == null ? 0 : measure.applyAsLong(pipeline);
     }
 
+    /** See {@link StableState#getOpenSessionStart}. */
+    public long findOpenSessionStart() {
+        return pipeline == null ? cursor : Math.min(cursor, pipeline.getOpenSessionStart());
+    }
+
     public long estimateInputBytes() {
         return PortBatch.estimateTotalBytes(input);
     }

@@ -1,5 +1,6 @@
 package org.australis.dataflow.stage;
 
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.step.FragmentProgram;
 import org.australis.engine.Pipeline;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,12 @@ public final class RestoredState implements StableState {
     @Override
     public long getStateBytes() {
         return stateBytes;
+    }
+
+    /** The state of a stopped replica has a cursor but not its operators. */
+    @Override
+    public long getOpenSessionStart() {
+        return Timestamps.BEGINNING;
     }
 
     @Override

@@ -19,6 +19,9 @@ public interface StableState {
     /** Returns the size of the state after the last step. */
     long getStateBytes();
 
+    /** Returns {@link Pipeline#getOpenSessionStart} at the cursor, but at most the cursor. It is {@code Timestamps.BEGINNING} if unknown. */
+    long getOpenSessionStart();
+
     /** Returns how many expression evaluations have failed. */
     long getErrorCount();
 

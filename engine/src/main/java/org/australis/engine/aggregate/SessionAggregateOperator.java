@@ -35,9 +35,17 @@ public final class SessionAggregateOperator implements Operator {
     /** An operator that replaces a node and everything between it and {@code input}. */
     public record Fusion(PlanNode input, Supplier<Operator> factory) {}
 
-    /** The state since the export at {@code exportTime}, whose states wait in the order of their latest times. */
+    /**
+     * The state since the export at {@code exportTime}, whose states wait in the order of their latest times.
+     *
+     * @param openStart the earliest start of a session that was open at {@code exportTime}, or that time
+     */
     private record Generation(
-            long exportTime, PendingRows exportedStates, AggregationTable table, LatestSessions sessions) {}
+            long exportTime,
+            long openStart,
+            PendingRows exportedStates,
+            AggregationTable table,
+            LatestSessions sessions) {}
 
     private SessionAggregateOperator(SessionAggregation plan, long queryStart) {
         this.plan = plan;
@@ -115,6 +123,11 @@ public final class SessionAggregateOperator implements Operator {
     }
 
     @Override
+    public long getOpenSessionStart() {
+        return Timestamps.add(generation.openStart(), plan.session().time().maxOffset());
+    }
+
+    @Override
     public long getErrorCount() {
         return errorCount;
     }
@@ -122,6 +135,7 @@ public final class SessionAggregateOperator implements Operator {
     private static Generation createGeneration(SessionAggregation plan, Batch states, long exportTime) {
         Generation result = new Generation(
                 exportTime,
+                findOpenStart(plan, states, exportTime),
                 new PendingRows(plan.latestTimeColumn()),
                 new AggregationTable(plan.aggregation(), states.rowCount()),
                 new LatestSessions(plan, states.rowCount()));
@@ -131,6 +145,17 @@ public final class SessionAggregateOperator implements Operator {
             result.sessions().importSessions(states);
         }
         return result;
+    }
+
+    private static long findOpenStart(SessionAggregation plan, Batch states, long time) {
+        long minLatestTime = Timestamps.subtract(time, plan.session().gap());
+        long start = time;
+        for (int row = 0; row < states.rowCount(); row++) {
+            if (states.getLongs(plan.latestTimeColumn())[row] >= minLatestTime) {
+                start = Math.min(start, states.getLongs(1 + plan.endKeyIndex())[row]);
+            }
+        }
+        return start;
     }
 
     /** Returns the states of the sessions that have not been emitted. The batch's times are their latest times. */

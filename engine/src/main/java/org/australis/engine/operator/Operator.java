@@ -3,6 +3,7 @@ package org.australis.engine.operator;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
@@ -51,6 +52,11 @@ public interface Operator {
 
     /** Makes a running call that could take very long throw. Any thread may call it. The operator is then unusable. */
     default void cancel() {}
+
+    /** Returns a time before which no input row, by its result time, is in an open session or can still join one. It takes constant time. */
+    default long getOpenSessionStart() {
+        return Timestamps.END;
+    }
 
     default long getErrorCount() {
         return 0;

@@ -10,6 +10,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.Column;
 import org.australis.core.schema.Schema;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.TimeColumn;
 import org.australis.engine.state.KeyTable;
 
@@ -25,6 +26,7 @@ abstract sealed class LinkedRowTable permits SessionTable, ClusterTable {
     private final BitSet closedRows = new BitSet();
     private Batch rows = Batch.EMPTY;
     private int closedRowCount;
+    private int firstOpenRow;
 
     /** Rows to emit, and the bounds of each row's window. */
     record ClosedRows(IntArrayList rows, LongArrayList starts, LongArrayList ends) {
@@ -93,6 +95,12 @@ abstract sealed class LinkedRowTable permits SessionTable, ClusterTable {
 
     final boolean isMostlyClosed() {
         return closedRowCount > rows.rowCount() / 2;
+    }
+
+    /** Returns the time of the earliest row in an open window, or {@code Timestamps.END}. */
+    final long findOpenStart() {
+        firstOpenRow = closedRows.nextClearBit(firstOpenRow);
+        return firstOpenRow < rows.rowCount() ? getTime(firstOpenRow) : Timestamps.END;
     }
 
     /** Returns the rows of the open windows as an immutable batch, in time order. */

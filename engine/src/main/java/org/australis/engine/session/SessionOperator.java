@@ -27,6 +27,9 @@ public final class SessionOperator implements Operator {
 
     private LinkedRowTable table;
 
+    /** The value after the last advance. It is not stored, so it is unknown between a restore and the next one. */
+    private long openSessionStart = Timestamps.BEGINNING;
+
     public SessionOperator(PlanNode.SessionAssign node, long queryStart) {
         this(() -> new SessionTable(node), node.time(), node.gap(), queryStart);
     }
@@ -60,6 +63,7 @@ public final class SessionOperator implements Operator {
             table = tableFactory.get();
             table.appendRows(openRows);
         }
+        openSessionStart = Math.min(boundary, Timestamps.add(table.findOpenStart(), time.maxOffset()));
     }
 
     @Override
@@ -67,7 +71,13 @@ public final class SessionOperator implements Operator {
         SessionOperator copy = new SessionOperator(tableFactory, time, gap, queryStart);
         copy.pendingRows.copyFrom(pendingRows);
         copy.pendingRows.addRows(table.listOpenRows());
+        copy.openSessionStart = openSessionStart;
         return copy;
+    }
+
+    @Override
+    public long getOpenSessionStart() {
+        return openSessionStart;
     }
 
     @Override

@@ -96,6 +96,10 @@ public final class AdminService {
                 AdminMethods.DESCRIBE_TABLE, (caller, request) -> describeTable(caller.principal(), request));
         rpc.register(AdminMethods.DESCRIBE_QUERY, this::describeQuery);
         rpc.register(AdminMethods.DESCRIBE_VERSIONS, this::describeVersions);
+        rpc.register(
+                AdminMethods.GET_SESSION_PROGRESS,
+                request -> SessionProgressReader.fetchProgress(
+                        endpoint, catalog.getSnapshot(), request.name().toLowerCase(Locale.ROOT)));
         rpc.registerWithCaller(AdminMethods.LOAD_REFERENCE_TABLE, this::loadReferenceTable);
     }
 

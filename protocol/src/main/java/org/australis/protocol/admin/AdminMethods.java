@@ -39,6 +39,10 @@ public final class AdminMethods {
     public static final RpcMethod<NameRequest, QueryVersions> DESCRIBE_VERSIONS =
             new RpcMethod<>("describe_versions", NameRequest.class, QueryVersions.class, Permission.READ);
 
+    /** For the latest version of a query. Fails with UNAVAILABLE if no replica of a fragment with sessions answers. */
+    public static final RpcMethod<NameRequest, SessionProgress> GET_SESSION_PROGRESS =
+            new RpcMethod<>("get_session_progress", NameRequest.class, SessionProgress.class, Permission.READ);
+
     public static final RpcMethod<ReferenceRows, SqlResponse> LOAD_REFERENCE_TABLE =
             new RpcMethod<>("load_reference_table", ReferenceRows.class, SqlResponse.class, Permission.ADMIN);
     /** The request names a query, or is empty for the whole cluster. */
@@ -64,6 +68,14 @@ public final class AdminMethods {
     public record RecordLease(long queryId, long readerId, long from) {
         public static final long RENEWAL_PERIOD_NANOS = 3 * Timestamps.SECOND;
     }
+
+    /**
+     * States that each row with a result time before {@code inputEnd} has passed through its next session, and has reached the
+     * following one or the stable record before {@code outputEnd}.
+     *
+     * @param sessionDepth the largest number of session operators through which a table row passes
+     */
+    public record SessionProgress(long versionId, long inputEnd, long outputEnd, int sessionDepth) {}
 
     /** Asks whether a node is alive. */
     public record Ping() {}

@@ -72,7 +72,11 @@ final class EventStreamHandler {
     private void serveSubscription(HttpExchange exchange, String query) {
         boolean isSse = exchange.getHeader("Accept").contains(SSE_TYPE);
         RecordCursor cursor = EventCursors.parseCursor(exchange);
+        boolean includesAlertTiming = exchange.getParameters().containsKey("alert_timing");
         try (Subscriber subscriber = client.subscribe(query, cursor)) {
+            if (includesAlertTiming) {
+                subscriber.enableWithdrawalEvents();
+            }
             // The first event is awaited before the headers are sent, so that an unknown query gets a 404.
             waitForEvent(subscriber);
             SpoolingStream body = new SpoolingStream(
@@ -80,13 +84,7 @@ final class EventStreamHandler {
             try (body;
                     JsonGenerator generator =
                             Json.MAPPER.createGenerator(new BufferedOutputStream(body, CHUNK_BYTES))) {
-                writeEvents(
-                        subscriber,
-                        cursor.until(),
-                        generator,
-                        body,
-                        isSse,
-                        exchange.getParameters().containsKey("alert_timing"));
+                writeEvents(subscriber, cursor.until(), generator, body, isSse, includesAlertTiming);
                 discardEvents(subscriber);
             }
         } catch (IOException exception) {
@@ -133,7 +131,10 @@ final class EventStreamHandler {
         try {
             while (true) {
                 waitForEvent(subscriber);
-                QueryEvent event = subscriber.next();
+                // A status would separate an undo from its replacement.
+                QueryEvent event = subscriber.needsSorting()
+                        ? Keepalive.runTask(subscriber::next, generator, isSse ? ":\n" : " ")
+                        : subscriber.next();
                 if (includesAlertTiming
                         && event instanceof QueryEvent.Stable
                         && !subscriber.getAlertTiming().equals(writtenTiming)) {

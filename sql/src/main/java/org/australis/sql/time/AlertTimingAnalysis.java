@@ -15,8 +15,21 @@ import org.australis.sql.logical.Lists;
 
 /** Derives a query's {@link AlertTiming} from its stored plans and its key. See journal/alert-lifecycle.md. */
 public final class AlertTimingAnalysis {
-    /** @param maxDelay the longest time from a table row to the result time of a row that contains or aggregates it */
-    private record StepOutput(RowTimes times, long maxDelay) {}
+    /**
+     * How long a table row can take to reach the result time of a row that contains or aggregates it.
+     *
+     * @param boundedNanos the longest time, apart from that in open sessions
+     * @param sessionDepth the largest number of session operators through which it passes
+     */
+    public record Delay(long boundedNanos, int sessionDepth) {
+        private static final Delay ZERO = new Delay(0, 0);
+
+        private Delay computeMaximum(Delay other) {
+            return new Delay(Math.max(boundedNanos, other.boundedNanos), Math.max(sessionDepth, other.sessionDepth));
+        }
+    }
+
+    private record StepOutput(RowTimes times, Delay maxDelay) {}
 
     private AlertTimingAnalysis() {}
 
@@ -39,8 +52,20 @@ public final class AlertTimingAnalysis {
                 .mapToLong(column ->
                         Timestamps.add(computeOffsetRange(outputs, column), findTolerance(tolerances, column)))
                 .reduce(Timestamps.END, Math::min);
-        long maxDelay = outputs.stream().mapToLong(StepOutput::maxDelay).reduce(0, Math::max);
-        return new AlertTiming(idRetention != Timestamps.END ? idRetention : maxDelay, idRetention);
+        Delay maxDelay = outputs.stream().map(StepOutput::maxDelay).reduce(Delay.ZERO, Delay::computeMaximum);
+        return new AlertTiming(
+                idRetention != Timestamps.END || maxDelay.sessionDepth() > 0 ? idRetention : maxDelay.boundedNanos(),
+                idRetention);
+    }
+
+    public static Delay deriveDelay(QueryPlan plan, Function<String, TableDefinition> tablesByName) {
+        return analyzeStep(plan, plan.stages().getLast(), tablesByName).maxDelay();
+    }
+
+    /** Returns whether {@code node} or an operator below it assigns sessions. */
+    public static boolean hasSessions(PlanNode node) {
+        return node instanceof PlanNode.SessionAssign
+                || node.inputs().stream().anyMatch(AlertTimingAnalysis::hasSessions);
     }
 
     /** Returns the times of a record that {@code plans} have produced: those of its columns, and then the result time. */
@@ -55,7 +80,8 @@ public final class AlertTimingAnalysis {
     private static StepOutput analyzeStep(
             QueryPlan plan, QueryPlan.Step step, Function<String, TableDefinition> tablesByName) {
         List<StepOutput> inputs = switch (step) {
-            case QueryPlan.Scan scan -> List.of(new StepOutput(RowTimes.forTable(tablesByName.apply(scan.table())), 0));
+            case QueryPlan.Scan scan ->
+                List.of(new StepOutput(RowTimes.forTable(tablesByName.apply(scan.table())), Delay.ZERO));
             case QueryPlan.Stage stage ->
                 Lists.map(
                         stage.inputs(),
@@ -103,14 +129,19 @@ public final class AlertTimingAnalysis {
         return new TimeAnalysis(_ -> RowTimes.forTable(tablesByName.apply(scan.table()))).getTimes(root);
     }
 
-    private static long computeMaxDelay(PlanNode node, TimeAnalysis analysis, List<StepOutput> inputs) {
+    private static Delay computeMaxDelay(PlanNode node, TimeAnalysis analysis, List<StepOutput> inputs) {
         if (node instanceof PlanNode.Input input) {
             return inputs.get(input.port()).maxDelay();
         }
-        long inputDelay = node.inputs().stream()
-                .mapToLong(input -> computeMaxDelay(input, analysis, inputs))
-                .reduce(0, Math::max);
-        return Timestamps.add(inputDelay, analysis.computeMaxDelay(node));
+        Delay inputDelay = node.inputs().stream()
+                .map(input -> computeMaxDelay(input, analysis, inputs))
+                .reduce(Delay.ZERO, Delay::computeMaximum);
+        long nodeDelay = node instanceof PlanNode.SessionAssign session
+                ? analysis.computeOffsetRange(session.input(), session.time())
+                : analysis.computeMaxDelay(node);
+        return new Delay(
+                Timestamps.add(inputDelay.boundedNanos(), nodeDelay),
+                inputDelay.sessionDepth() + (node instanceof PlanNode.SessionAssign ? 1 : 0));
     }
 
     private static long computeOffsetRange(List<StepOutput> outputs, int column) {

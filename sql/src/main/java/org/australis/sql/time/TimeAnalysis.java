@@ -297,7 +297,7 @@ public final class TimeAnalysis {
         };
     }
 
-    private long computeOffsetRange(PlanNode input, TimeColumn time) {
+    long computeOffsetRange(PlanNode input, TimeColumn time) {
         return time.maxOffset() - getTimes(input).getMinOffset(time.index());
     }
 
