@@ -245,14 +245,25 @@ final class OperatorPipeline implements Pipeline {
                         > stateBytes / 16;
     }
 
-    /** Operators copy their input into their state. A fork, a compaction, or the output of a whole table, copies the state. */
+    /** Operators copy their input into their state. A fork, a compaction, a resize of a table, or its output, copies the state. */
     private boolean needsLargeCopies(
             List<PortBatch> input, boolean needsFork, boolean needsCompaction, boolean canEmitTable) {
         long limitBytes = graph.memoryQuotaBytes() / 4;
         return PortBatch.estimateTotalBytes(input) > limitBytes
                 || (canEmitTable && estimateTemporaryBytes() > limitBytes)
                 || (estimateStateBytes() > limitBytes
-                        && (canEmitTable || needsCompaction || (needsFork && estimateForkBytes() > limitBytes)));
+                        && (canEmitTable
+                                || needsCompaction
+                                || estimateResizeBytes(input) > limitBytes
+                                || (needsFork && estimateForkBytes() > limitBytes)));
+    }
+
+    private long estimateResizeBytes(List<PortBatch> input) {
+        long rowCount =
+                input.stream().mapToLong(batch -> batch.rows().rowCount()).sum();
+        return Stream.of(operators)
+                .mapToLong(operator -> operator.estimateResizeBytes(rowCount))
+                .sum();
     }
 
     /** Returns whether the input exceeds a chunk, or could fill the quota with state that shorter steps would release in time. */

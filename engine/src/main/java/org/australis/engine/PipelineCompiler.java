@@ -149,7 +149,8 @@ public final class PipelineCompiler {
             case PlanNode.OrderedOver over -> () -> new OrderedOverOperator(over, queryStart);
             case PlanNode.WindowAggregate aggregate ->
                 () -> new WindowAggregateOperator(aggregate, queryStart, options.memoryQuotaBytes(), null);
-            case PlanNode.GroupAggregate aggregate -> () -> new GroupAggregateOperator(aggregate);
+            case PlanNode.GroupAggregate aggregate ->
+                () -> new GroupAggregateOperator(aggregate, options.memoryQuotaBytes());
             case PlanNode.TopN topN -> () -> new TopNOperator(topN);
             case PlanNode.Over over -> () -> new OverOperator(over);
             case PlanNode.IntervalJoin join ->

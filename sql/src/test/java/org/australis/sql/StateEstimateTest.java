@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.RowHash;
@@ -18,10 +17,8 @@ import org.australis.core.time.Timestamps;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.QueryPlan;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With one row per window, the objects of each window's table outweigh its values. */
 class StateEstimateTest {
@@ -86,30 +83,6 @@ class StateEstimateTest {
 
             assertThat(RowHash.computeDigest(Batch.concatenate(outputs)))
                     .isEqualTo(RowHash.computeDigest(reference.advance(Timestamps.END)));
-        }
-    }
-
-    /** The tables double, so one of 2^15 groups that fits the quota becomes nearly twice as large as that before it is measured. */
-    @Test
-    @ExpectedToFail(value = "N2947", withExceptions = AssertionError.class)
-    void aggregationFailsBeforeItAllocatesBeyondItsQuota() {
-        QueryPlan plan = TestTables.planQuery("SELECT k, COUNT(*), MAX(x), SUM(beam)"
-                + WINDOWS.replace("'1' SECOND", "'1' DAY") + "GROUP BY window_start, window_end, k");
-        LocalQuery unlimited = new LocalQuery(plan, createOptions(Long.MAX_VALUE));
-        unlimited.accept("a", createRows(30_000));
-        long quotaBytes = unlimited
-                        .listPipelines(new QueryPlan.StageInput(true, 0))
-                        .getFirst()
-                        .estimateStateBytes()
-                * 9
-                / 8;
-        ChunkedQuery query = new ChunkedQuery(plan, createOptions(quotaBytes));
-
-        try {
-            query.runToBoundary(Map.of("a", createRows(40_000)), Timestamps.END, _ -> {});
-            throw new IllegalStateException("40,000 groups fit a quota of " + quotaBytes + " bytes");
-        } catch (AustralisException _) {
-            assertThat(query.estimateStateBytes()).isLessThan(quotaBytes * 9 / 8);
         }
     }
 

@@ -5,6 +5,8 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.schema.PhysicalType;
 import org.australis.engine.plan.PartialAggregateLayout;
+import org.australis.engine.state.KeyTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One {@link PartialAggregateLayout.State} for all groups of a table, in arrays indexed by group id.
@@ -26,6 +28,14 @@ interface Accumulator {
     void copyFrom(Accumulator source);
 
     long estimateBytes();
+
+    /** Returns the least that {@link #estimateBytes} grows by for each further unit of capacity, once rows have been added. */
+    int getMinBytesPerGroup();
+
+    /** Returns the hash table that this accumulator has beside the arrays that {@link #resize} sizes, or null. */
+    default @Nullable KeyTable findValueTable() {
+        return null;
+    }
 
     static Accumulator create(PartialAggregateLayout.State state) {
         PhysicalType type = state.argumentType();

@@ -30,6 +30,9 @@ final class AggregationTable implements BucketState {
 
     private final long maxMergedBytes;
 
+    /** The limit of the running {@link #addRows(Batch, RowSelection, long)}. */
+    private long maxBytes = Long.MAX_VALUE;
+
     private int capacity;
     private long errorCount;
 
@@ -46,6 +49,17 @@ final class AggregationTable implements BucketState {
         accumulators = new Accumulator[aggregation.states().size()];
         Arrays.setAll(
                 accumulators, index -> Accumulator.create(aggregation.states().get(index)));
+        int bytesPerGroup = 0;
+        for (Accumulator accumulator : accumulators) {
+            bytesPerGroup += accumulator.getMinBytesPerGroup();
+            KeyTable values = accumulator.findValueTable();
+            if (values != null) {
+                values.setResizeListener(this::checkGrowth);
+            }
+        }
+        int accumulatorBytesPerGroup = bytesPerGroup;
+        groups.setResizeListener(
+                keyBytes -> checkGrowth(keyBytes + accumulatorBytesPerGroup * (2L * groups.capacity() - capacity)));
     }
 
     int getGroupCount() {
@@ -89,6 +103,24 @@ final class AggregationTable implements BucketState {
     @Override
     public void addRows(Batch batch, RowSelection selection) {
         updateGroups(batch, selection, aggregation.inputIsPartial());
+    }
+
+    /** Throws LIMIT_EXCEEDED instead of doubling the table beyond {@code maxTableBytes}. The table is then unusable. */
+    void addRows(Batch batch, RowSelection selection, long maxTableBytes) {
+        maxBytes = maxTableBytes;
+        addRows(batch, selection);
+        maxBytes = Long.MAX_VALUE;
+    }
+
+    private void checkGrowth(long addedBytes) {
+        long requiredBytes = estimateBytes() + addedBytes;
+        if (requiredBytes > maxBytes) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "the query needs " + requiredBytes + " bytes for the first " + groups.size()
+                            + " groups of one window, which exceeds its memory quota, of which " + Math.max(0, maxBytes)
+                            + " bytes remain for them");
+        }
     }
 
     private void updateGroups(Batch batch, RowSelection selection, boolean isState) {

@@ -122,6 +122,11 @@ final class ArrayAccumulator implements Accumulator {
     }
 
     @Override
+    public int getMinBytesPerGroup() {
+        return ENTRY_OVERHEAD_BYTES;
+    }
+
+    @Override
     public long estimateBytes() {
         return entryBytes + (long) ENTRY_OVERHEAD_BYTES * countsByGroup.size();
     }

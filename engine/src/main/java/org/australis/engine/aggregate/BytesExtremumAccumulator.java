@@ -78,6 +78,11 @@ final class BytesExtremumAccumulator implements Accumulator {
     }
 
     @Override
+    public int getMinBytesPerGroup() {
+        return BYTES_PER_GROUP;
+    }
+
+    @Override
     public long estimateBytes() {
         return valueBytes + (long) BYTES_PER_GROUP * extrema.length;
     }

@@ -80,6 +80,11 @@ final class CountAccumulator implements Accumulator {
     }
 
     @Override
+    public int getMinBytesPerGroup() {
+        return countsNulls ? 0 : Long.BYTES;
+    }
+
+    @Override
     public long estimateBytes() {
         return (long) Long.BYTES * counts.length;
     }

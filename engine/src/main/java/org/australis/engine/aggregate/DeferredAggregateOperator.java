@@ -162,7 +162,7 @@ public final class DeferredAggregateOperator implements Operator, SelectionReade
                 batch.getLongs(program.node().timeColumn()), program.node().size(), selection, (start, rows) -> {
                     Window window = getOrCreateWindow(start);
                     if (window.isAggregated) {
-                        aggregate.addToPane(start, batch, rows);
+                        aggregate.acceptPaneRows(start, batch, rows);
                     } else {
                         addShare(
                                 window,

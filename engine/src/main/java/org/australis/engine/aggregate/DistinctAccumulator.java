@@ -162,6 +162,16 @@ final class DistinctAccumulator implements Accumulator {
     }
 
     @Override
+    public int getMinBytesPerGroup() {
+        return type == PhysicalType.INT ? Long.BYTES : 0;
+    }
+
+    @Override
+    public KeyTable findValueTable() {
+        return hashedPairs;
+    }
+
+    @Override
     public long estimateBytes() {
         return hashedPairs.estimateBytes() + (long) Long.BYTES * bitmaps.length;
     }

@@ -132,6 +132,11 @@ final class DoubleSumAccumulator implements SumAccumulator {
     }
 
     @Override
+    public int getMinBytesPerGroup() {
+        return 2 * Double.BYTES;
+    }
+
+    @Override
     public long estimateBytes() {
         return (long) Double.BYTES * parts.length + (overflows == null ? 0 : (long) OVERFLOW_BYTES * overflows.size());
     }

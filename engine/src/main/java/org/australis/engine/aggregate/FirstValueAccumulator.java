@@ -67,6 +67,11 @@ final class FirstValueAccumulator implements Accumulator {
     }
 
     @Override
+    public int getMinBytesPerGroup() {
+        return minima.getMinBytesPerGroup();
+    }
+
+    @Override
     public long estimateBytes() {
         return minima.estimateBytes();
     }

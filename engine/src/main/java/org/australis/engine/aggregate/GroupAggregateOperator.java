@@ -11,20 +11,24 @@ import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.TimeColumn;
 import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.RowSelection;
 import org.australis.engine.state.TimeBuckets;
 
 /** Executes {@link PlanNode.GroupAggregate}, with one table for each value of the time column. */
 public final class GroupAggregateOperator implements Operator {
     private final TimeColumn time;
     private final Aggregation aggregation;
+    private final long quotaBytes;
     private final TimeBuckets<AggregationTable> tables;
     private long errorCount;
 
-    public GroupAggregateOperator(PlanNode.GroupAggregate node) {
-        this(node.time(), Aggregation.create(node.input().schema(), node.keys(), node.calls(), false));
+    /** The state does not double beyond {@code quotaBytes}; {@link #accept} throws LIMIT_EXCEEDED instead. */
+    public GroupAggregateOperator(PlanNode.GroupAggregate node, long quotaBytes) {
+        this(node.time(), Aggregation.create(node.input().schema(), node.keys(), node.calls(), false), quotaBytes);
     }
 
-    private GroupAggregateOperator(TimeColumn time, Aggregation aggregation) {
+    private GroupAggregateOperator(TimeColumn time, Aggregation aggregation, long quotaBytes) {
+        this.quotaBytes = quotaBytes;
         this.time = time;
         this.aggregation = aggregation;
         tables = new TimeBuckets<>(time.index(), 1, () -> new AggregationTable(aggregation, 0));
@@ -32,7 +36,15 @@ public final class GroupAggregateOperator implements Operator {
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        tables.addRows(batch);
+        RowSelection.forEachBlock(
+                batch.rowCount(),
+                selection -> TimeBuckets.routeRows(
+                        batch.getLongs(time.index()), 1, selection, (value, rows) -> addToTable(value, batch, rows)));
+    }
+
+    private void addToTable(long value, Batch batch, RowSelection selection) {
+        // During the update, the state's size omits that table.
+        tables.updateBucket(value, table -> table.addRows(batch, selection, quotaBytes - tables.estimateBytes()));
     }
 
     @Override
@@ -47,7 +59,7 @@ public final class GroupAggregateOperator implements Operator {
 
     @Override
     public Operator fork() {
-        GroupAggregateOperator copy = new GroupAggregateOperator(time, aggregation);
+        GroupAggregateOperator copy = new GroupAggregateOperator(time, aggregation, quotaBytes);
         copy.tables.copyFrom(tables);
         copy.errorCount = errorCount;
         return copy;

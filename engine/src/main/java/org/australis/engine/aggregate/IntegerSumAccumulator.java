@@ -109,6 +109,11 @@ final class IntegerSumAccumulator implements SumAccumulator {
     }
 
     @Override
+    public int getMinBytesPerGroup() {
+        return 2 * Long.BYTES;
+    }
+
+    @Override
     public long estimateBytes() {
         return 2L * Long.BYTES * sums.length;
     }

@@ -107,6 +107,11 @@ final class NumericExtremumAccumulator implements Accumulator {
     }
 
     @Override
+    public int getMinBytesPerGroup() {
+        return Long.BYTES;
+    }
+
+    @Override
     public long estimateBytes() {
         return (long) Long.BYTES * extrema.length + groupsWithLowestValue.size() / Byte.SIZE;
     }

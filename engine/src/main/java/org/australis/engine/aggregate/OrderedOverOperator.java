@@ -84,6 +84,11 @@ public final class OrderedOverOperator implements Operator {
     }
 
     @Override
+    public long estimateResizeBytes(long rowCount) {
+        return partitions == null ? 0 : partitions.estimateResizeBytes(rowCount);
+    }
+
+    @Override
     public long estimateExpiredBytes() {
         return partitions != null ? partitions.estimateExpiredBytes() : expiredHistoryBytes;
     }

@@ -76,6 +76,11 @@ public final class OverOperator implements Operator {
     }
 
     @Override
+    public long estimateResizeBytes(long rowCount) {
+        return frame == null ? 0 : frame.estimateResizeBytes(rowCount);
+    }
+
+    @Override
     public long estimateExpiredBytes() {
         Batch rows = getStoredRows();
         double share = (double) rows.estimateRangeBytes(0, getExpiredRowCount()) / Math.max(1, rows.estimateBytes());

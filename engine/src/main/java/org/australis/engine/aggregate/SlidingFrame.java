@@ -97,6 +97,10 @@ final class SlidingFrame {
         return total;
     }
 
+    long estimateResizeBytes(long rowCount) {
+        return partitions.estimateResizeBytes(rowCount, 2 * Long.BYTES * aggregates.length);
+    }
+
     private void storeRows(Batch source, int firstSourceRow) {
         builder.appendRange(source, firstSourceRow, source.rowCount() - firstSourceRow);
         rows = builder.buildWithTimeColumn(node.time().index());

@@ -122,6 +122,10 @@ final class SortedPartitions {
         return total;
     }
 
+    long estimateResizeBytes(long rowCount) {
+        return keys.estimateResizeBytes(rowCount, 0);
+    }
+
     /** Appends each row of {@code batch}, which is the end of {@link #rows}, to its partition, and returns its index there. */
     private int[] indexRows(Batch batch, int[] partitions) {
         int firstRow = rows.rowCount() - batch.rowCount();

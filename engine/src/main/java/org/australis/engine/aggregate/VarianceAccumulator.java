@@ -83,6 +83,11 @@ final class VarianceAccumulator implements SumAccumulator {
     }
 
     @Override
+    public int getMinBytesPerGroup() {
+        return sums.getMinBytesPerGroup() + highSquares.getMinBytesPerGroup() + lowSquares.getMinBytesPerGroup();
+    }
+
+    @Override
     public long estimateBytes() {
         return sums.estimateBytes() + highSquares.estimateBytes() + lowSquares.estimateBytes();
     }

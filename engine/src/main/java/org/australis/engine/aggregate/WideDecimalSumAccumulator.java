@@ -90,6 +90,11 @@ final class WideDecimalSumAccumulator implements SumAccumulator {
     }
 
     @Override
+    public int getMinBytesPerGroup() {
+        return BYTES_PER_GROUP;
+    }
+
+    @Override
     public long estimateBytes() {
         return (long) BYTES_PER_GROUP * sums.length;
     }

@@ -24,7 +24,7 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
     private final PlanNode.WindowAggregate node;
     private final Aggregation aggregation;
     private final long paneWidth;
-    private final long maxWindowBytes;
+    private final long quotaBytes;
     private final TimeBuckets<AggregationTable> openPanes;
     private final PaneTree sealedPanes;
     private final @Nullable SharedAggregation sharedAggregation;
@@ -49,17 +49,17 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
     }
 
     /**
-     * @param maxWindowBytes the limit for the groups of a window that is merged from several panes
+     * @param quotaBytes the limit for the state, and for the groups of a window that is merged from several panes
      * @param sharedAggregation null unless the operator is the last of a scan
      */
     public WindowAggregateOperator(
             PlanNode.WindowAggregate node,
             long queryStart,
-            long maxWindowBytes,
+            long quotaBytes,
             @Nullable SharedAggregation sharedAggregation) {
         this(
                 node,
-                maxWindowBytes,
+                quotaBytes,
                 sharedAggregation,
                 Aggregation.create(node.input().schema(), node.keys(), node.calls(), node.phase() == Phase.FINAL),
                 findFirstWindowStart(node, queryStart));
@@ -67,18 +67,18 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
 
     private WindowAggregateOperator(
             PlanNode.WindowAggregate node,
-            long maxWindowBytes,
+            long quotaBytes,
             @Nullable SharedAggregation sharedAggregation,
             Aggregation aggregation,
             long minWindowStart) {
         this.sharedAggregation = sharedAggregation;
         this.node = node;
-        this.maxWindowBytes = maxWindowBytes;
+        this.quotaBytes = quotaBytes;
         this.aggregation = aggregation;
         this.minWindowStart = minWindowStart;
         paneWidth = Timestamps.computeGcd(node.slide(), node.size());
         openPanes = new TimeBuckets<>(node.timeColumn(), paneWidth, this::createPane);
-        sealedPanes = new PaneTree(aggregation, paneWidth, node.size(), maxWindowBytes);
+        sealedPanes = new PaneTree(aggregation, paneWidth, node.size(), quotaBytes);
     }
 
     @Override
@@ -91,7 +91,7 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
         if (canSealInput(node) && openPanes.estimateBytes() == 0) {
             unmergedStates = batch;
         } else {
-            openPanes.addRows(batch);
+            RowSelection.forEachBlock(batch.rowCount(), selection -> acceptSelection(batch, selection));
         }
     }
 
@@ -120,6 +120,12 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
         return reduction.otherRows();
     }
 
+    /** Like {@link #addToPane}, but throws LIMIT_EXCEEDED instead of doubling the pane beyond the quota. */
+    void acceptPaneRows(long start, Batch batch, RowSelection selection) {
+        // During the update, the state's size omits that pane.
+        openPanes.updateBucket(start, pane -> pane.addRows(batch, selection, quotaBytes - estimateStateBytes()));
+    }
+
     /** Adds rows to the pane at {@code start}, without reading their time column. */
     void addToPane(long start, Batch batch, RowSelection selection) {
         openPanes.updateBucket(start, pane -> pane.addRows(batch, selection));
@@ -127,7 +133,11 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
 
     @Override
     public void acceptSelection(Batch batch, RowSelection selection) {
-        openPanes.addRows(batch, selection);
+        TimeBuckets.routeRows(
+                batch.getLongs(node.timeColumn()),
+                paneWidth,
+                selection,
+                (start, rows) -> acceptPaneRows(start, batch, rows));
     }
 
     @Override
@@ -150,7 +160,7 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
     @Override
     public WindowAggregateOperator fork() {
         WindowAggregateOperator copy =
-                new WindowAggregateOperator(node, maxWindowBytes, sharedAggregation, aggregation, minWindowStart);
+                new WindowAggregateOperator(node, quotaBytes, sharedAggregation, aggregation, minWindowStart);
         copy.expectedGroupCount = expectedGroupCount;
         copy.openPanes.copyFrom(openPanes);
         copy.sealedPanes.copyFrom(sealedPanes);
@@ -194,11 +204,14 @@ public final class WindowAggregateOperator implements Operator, SelectionReader,
         return errorCount;
     }
 
-    /** Each pane sizes only its successor, so that a backlog of many small panes does not multiply a large size. */
+    /**
+     * Each pane sizes only its successor, so that a backlog of many small panes does not multiply a large size. Beside large panes, a new
+     * one starts small, since the first row would otherwise double the state.
+     */
     private AggregationTable createPane() {
         int groupCount = Math.max(expectedGroupCount, newestPane == null ? 0 : newestPane.getGroupCount());
         expectedGroupCount = 0;
-        newestPane = new AggregationTable(aggregation, groupCount);
+        newestPane = new AggregationTable(aggregation, openPanes.estimateBytes() > quotaBytes / 4 ? 0 : groupCount);
         return newestPane;
     }
 

@@ -50,6 +50,14 @@ public interface Operator {
         return 0;
     }
 
+    /**
+     * Returns about what the hash tables add if {@code rowCount} input rows with new keys make them double, or 0 if those keys fit. An operator
+     * that emits whole tables needs no estimate, since its steps over a large state count as large for that reason.
+     */
+    default long estimateResizeBytes(long rowCount) {
+        return 0;
+    }
+
     /** Makes a running call that could take very long throw. Any thread may call it. The operator is then unusable. */
     default void cancel() {}
 

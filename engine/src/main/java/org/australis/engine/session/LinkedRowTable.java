@@ -120,6 +120,10 @@ abstract sealed class LinkedRowTable permits SessionTable, ClusterTable {
         return rows.estimateBytes() + keys.estimateBytes() + estimateLinkBytes();
     }
 
+    final long estimateResizeBytes(long rowCount) {
+        return keys.estimateResizeBytes(rowCount, 0);
+    }
+
     /** Returns the rows of {@code closed}, followed by {@code extraColumns} and the window bounds. */
     final Batch buildOutput(ClosedRows closed, List<Column> extraColumns) {
         int rowCount = closed.rows().size();

@@ -96,4 +96,9 @@ public final class SessionOperator implements Operator {
     public long estimateStateBytes() {
         return pendingRows.estimateBytes() + table.estimateBytes();
     }
+
+    @Override
+    public long estimateResizeBytes(long rowCount) {
+        return table.estimateResizeBytes(rowCount);
+    }
 }

@@ -100,7 +100,11 @@ final class BytesDictionary {
     }
 
     long estimateBytes() {
-        return data.length + (long) Integer.BYTES * (offsets.length + hashes.length + slots.length);
+        return data.length + estimateIndexBytes();
+    }
+
+    long estimateIndexBytes() {
+        return (long) Integer.BYTES * (offsets.length + hashes.length + slots.length);
     }
 
     /** Returns the slot of {@code bytes[from..to)}, or the empty slot where it belongs. */

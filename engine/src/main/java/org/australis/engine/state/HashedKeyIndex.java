@@ -7,6 +7,7 @@ import org.australis.core.batch.Column;
 final class HashedKeyIndex {
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
     private static final int SLOTS_PER_KEY = 2;
+    static final int BYTES_PER_KEY = SLOTS_PER_KEY * Integer.BYTES;
     private static final int[] NO_SLOTS = {};
 
     private final KeyWords keys;

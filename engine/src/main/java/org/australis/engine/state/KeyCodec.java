@@ -123,6 +123,11 @@ final class KeyCodec {
                 dictionary == null ? decodeColumn(words, width, keyCount) : dictionary.getValues(), rows);
     }
 
+    /** Returns the part of {@link #estimateBytes} that grows by doubling. */
+    long estimateIndexBytes() {
+        return dictionary == null ? 0 : dictionary.estimateIndexBytes();
+    }
+
     long estimateBytes() {
         return dictionary == null ? 0 : dictionary.estimateBytes();
     }

@@ -2,6 +2,7 @@ package org.australis.engine.state;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.schema.PhysicalType;
@@ -22,6 +23,9 @@ public final class KeyTable {
     private final HashedKeyIndex hashedIndex;
     private final DirectKeyIndex directIndex;
 
+    /** The least that one unit of capacity takes. The slots of a single INT column depend on its values instead. */
+    private final int minBytesPerKey;
+
     /** One key column. The key of {@code id} has row {@code rows[id]} of {@code values}, or NULL if that index is -1. */
     public record ColumnView(Column values, int[] rows) {}
 
@@ -36,6 +40,8 @@ public final class KeyTable {
         keys = new KeyWords(wordCount, capacity);
         hashedIndex = new HashedKeyIndex(keys);
         directIndex = new DirectKeyIndex(keys);
+        boolean canIndexDirectly = types.size() == 1 && types.getFirst() == PhysicalType.INT;
+        minBytesPerKey = Long.BYTES * wordCount + (canIndexDirectly ? 0 : HashedKeyIndex.BYTES_PER_KEY);
     }
 
     public static List<PhysicalType> listTypes(Schema schema, List<Integer> columns) {
@@ -63,6 +69,28 @@ public final class KeyTable {
     /** Returns the number of keys that fit before the table grows. Arrays indexed by id can follow it. */
     public int capacity() {
         return keys.capacity;
+    }
+
+    /** {@code listener} gets the least number of bytes that a doubling of the capacity is about to add. If it throws, the table is unusable. */
+    public void setResizeListener(LongConsumer listener) {
+        keys.resizeListener = () -> listener.accept((long) minBytesPerKey * keys.capacity);
+    }
+
+    /**
+     * Returns about what a doubling of the capacity adds, or 0 if {@code newKeyCount} more keys fit.
+     *
+     * @param valueBytesPerKey the total element size of the caller's arrays that follow {@link #capacity}
+     */
+    public long estimateResizeBytes(long newKeyCount, int valueBytesPerKey) {
+        if (keys.size + newKeyCount <= keys.capacity) {
+            return 0;
+        }
+        long byteCount =
+                ((long) Long.BYTES * keys.width + HashedKeyIndex.BYTES_PER_KEY + valueBytesPerKey) * keys.capacity;
+        for (KeyCodec codec : codecs) {
+            byteCount += codec.estimateIndexBytes();
+        }
+        return byteCount;
     }
 
     /** Returns the id of each row's key, and inserts the keys that are new. */

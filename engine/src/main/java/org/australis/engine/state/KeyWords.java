@@ -8,6 +8,7 @@ final class KeyWords {
     long[] words;
     int capacity;
     int size;
+    Runnable resizeListener = () -> {};
 
     KeyWords(int width, int capacity) {
         this.width = width;
@@ -16,6 +17,7 @@ final class KeyWords {
     }
 
     void doubleCapacity() {
+        resizeListener.run();
         capacity = Math.multiplyExact(capacity, 2);
         words = Arrays.copyOf(words, Math.multiplyExact(capacity, width));
     }

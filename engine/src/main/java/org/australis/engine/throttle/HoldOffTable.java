@@ -68,4 +68,8 @@ final class HoldOffTable {
     long estimateBytes() {
         return keys.estimateBytes() + (long) Long.BYTES * endTimes.size();
     }
+
+    long estimateResizeBytes(long rowCount) {
+        return keys.estimateResizeBytes(rowCount, Long.BYTES);
+    }
 }

@@ -76,6 +76,11 @@ public final class ThrottleOperator implements Operator {
     }
 
     @Override
+    public long estimateResizeBytes(long rowCount) {
+        return holdOffs.estimateResizeBytes(rowCount);
+    }
+
+    @Override
     public long estimateExpiredBytes() {
         return holdOffs.estimateExpiredBytes(timeLimit);
     }

@@ -26,6 +26,6 @@ class GroupAggregateOperatorTest {
                                 RandomRows.extractKey(group.getFirst(), keys),
                                 ReferenceAggregates.evaluateCalls(calls, group))))
                 .toList();
-        RandomRows.verifyOperator(() -> new GroupAggregateOperator(node), node, seed, rows, expected);
+        RandomRows.verifyOperator(() -> new GroupAggregateOperator(node, Long.MAX_VALUE), node, seed, rows, expected);
     }
 }

@@ -44,7 +44,8 @@ class SessionAggregateOperatorTest {
 
         Batch assigned =
                 runOperator(new SessionOperator(session, queryStart), TestRow.toBatch(RandomRows.SCHEMA, rows));
-        List<TestRow> expected = TestRow.fromBatch(runOperator(new GroupAggregateOperator(node), assigned));
+        List<TestRow> expected =
+                TestRow.fromBatch(runOperator(new GroupAggregateOperator(node, Long.MAX_VALUE), assigned));
 
         RandomRows.verifyOperator(
                 SessionAggregateOperator.fuseNodes(node, queryStart).factory(), node, seed, rows, expected);
