@@ -77,7 +77,7 @@ public final class ProcessEnvironment implements AutoCloseable {
                 bootMemory,
                 bootRegisters,
                 new SecureRandom(),
-                Capacities.DEFAULT,
+                identity.isNode() ? Capacities.DEFAULT.reserveNodeObjects() : Capacities.DEFAULT,
                 Timeouts.DEFAULT);
         termination = loop.getTermination().whenComplete((_, _) -> {
             pendingResults.forEach(this::failAsClosed);

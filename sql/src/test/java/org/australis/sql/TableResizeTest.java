@@ -127,6 +127,20 @@ class TableResizeTest {
                 .isNotNull();
     }
 
+    @Test
+    void stepThatCompactsALargeThrottleNeedsThePermissionForLargeOutput() {
+        planQuery(THROTTLE);
+        Pipeline pipeline = createPipeline(2 << 20);
+        // This compacts the table. The next compaction is due at twice as many keys, far from a resize.
+        pipeline.accept(0, createRows(0, 17_000, 0));
+        pipeline.advance(1);
+        pipeline.accept(0, createRows(17_000, 17_060, 1));
+        pipeline.advance(2);
+
+        assertThat(pipeline.runStep(createInput(34_060, STEP_ROW_COUNT, 2), 2, 3, false))
+                .isNull();
+    }
+
     /** Leaves room for {@link #STEP_ROW_COUNT} keys, and returns the boundary. */
     private long fillPipeline(Pipeline pipeline) {
         long time = SECOND;

@@ -16,6 +16,18 @@ public record Capacities(
     public static final Capacities DEFAULT = new Capacities(
             16_384, 4 << 20, 64 << 10, 32 << 20, 96 << 20, Runtime.getRuntime().maxMemory());
 
+    /** The classes, connections and compiled queries of a node, which no quota counts. */
+    private static final long NODE_OBJECT_BYTES = 20 << 20;
+
+    /**
+     * Returns these capacities for a node. Its quotas and the copies of one large step take up to 7/8 of {@code heapBytes}, so that is reduced
+     * if the rest would not hold the node's own objects.
+     */
+    public Capacities reserveNodeObjects() {
+        long usableBytes = Math.clamp((heapBytes - NODE_OBJECT_BYTES) / 7 * 8, heapBytes / 2, heapBytes);
+        return new Capacities(stepRowCount, creditBytes, blockBytes, chunkBytes, spoolQuotaBytes, usableBytes);
+    }
+
     /** Returns these capacities with other sizes of files and spools. */
     public Capacities withDiskSizes(long newChunkBytes, long newSpoolQuotaBytes) {
         return new Capacities(stepRowCount, creditBytes, blockBytes, newChunkBytes, newSpoolQuotaBytes, heapBytes);

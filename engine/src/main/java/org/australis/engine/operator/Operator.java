@@ -51,7 +51,7 @@ public interface Operator {
     }
 
     /**
-     * Returns about what the hash tables add if {@code rowCount} input rows with new keys make them double, or 0 if those keys fit. An operator
+     * Returns about what the hash tables add if {@code rowCount} input rows with new keys make them double or be rebuilt, and else 0. An operator
      * that emits whole tables needs no estimate, since its steps over a large state count as large for that reason.
      */
     default long estimateResizeBytes(long rowCount) {

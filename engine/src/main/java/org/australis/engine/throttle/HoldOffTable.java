@@ -45,7 +45,11 @@ final class HoldOffTable {
     }
 
     boolean hasDoubledKeyCount() {
-        return keys.size() > 2 * initialKeyCount + MIN_COMPACTION_INTERVAL;
+        return isCompactionDue(keys.size());
+    }
+
+    private boolean isCompactionDue(long keyCount) {
+        return keyCount > 2L * initialKeyCount + MIN_COMPACTION_INTERVAL;
     }
 
     /** Returns the keys whose hold-off ends after {@code time}. The times of the batch are those ends. */
@@ -70,6 +74,8 @@ final class HoldOffTable {
     }
 
     long estimateResizeBytes(long rowCount) {
-        return keys.estimateResizeBytes(rowCount, Long.BYTES);
+        return isCompactionDue(keys.size() + rowCount)
+                ? estimateBytes()
+                : keys.estimateResizeBytes(rowCount, Long.BYTES);
     }
 }

@@ -1,0 +1,29 @@
+package org.australis.core.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CapacitiesTest {
+    /** The usable sizes of heaps of 64, 96 and 128 MiB. */
+    @ParameterizedTest
+    @ValueSource(longs = {60, 90, 120})
+    void smallHeapHoldsTheLanesTheCopiesOfALargeStepAndTheNodeObjects(long heapMebibytes) {
+        Capacities capacities = createCapacities(heapMebibytes).reserveNodeObjects();
+
+        long laneBytes = capacities.heapBytes() / 2;
+        long copyBytes = 3 * capacities.getFragmentQuotaBytes();
+        assertThat(laneBytes + copyBytes + (20 << 20)).isBetween((heapMebibytes - 1) << 20, heapMebibytes << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {161, 241, 65_536})
+    void largeHeapKeepsItsQuotas(long heapMebibytes) {
+        assertThat(createCapacities(heapMebibytes).reserveNodeObjects()).isEqualTo(createCapacities(heapMebibytes));
+    }
+
+    private static Capacities createCapacities(long heapMebibytes) {
+        return new Capacities(16_384, 4 << 20, 64 << 10, 32 << 20, 96 << 20, heapMebibytes << 20);
+    }
+}
