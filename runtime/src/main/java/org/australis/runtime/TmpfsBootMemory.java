@@ -24,6 +24,11 @@ final class TmpfsBootMemory implements BootMemory {
     private final Path directory;
     private final Path valuePath;
 
+    /** Only this process writes the file, so it is read once. A later read must not fail for lack of a file descriptor. */
+    private byte @Nullable [] lastValue;
+
+    private boolean isLoaded;
+
     private TmpfsBootMemory(Path directory) {
         this.directory = directory;
         valuePath = directory.resolve("value");
@@ -57,16 +62,22 @@ final class TmpfsBootMemory implements BootMemory {
     }
 
     @Override
-    public byte @Nullable [] read() {
-        try {
-            return Files.exists(valuePath) ? Files.readAllBytes(valuePath) : null;
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot read " + valuePath, exception);
+    public synchronized byte @Nullable [] read() {
+        if (!isLoaded) {
+            try {
+                lastValue = Files.exists(valuePath) ? Files.readAllBytes(valuePath) : null;
+            } catch (IOException exception) {
+                throw new UncheckedIOException("cannot read " + valuePath, exception);
+            }
+            isLoaded = true;
         }
+        return lastValue == null ? null : lastValue.clone();
     }
 
     @Override
-    public void write(byte[] value) {
+    public synchronized void write(byte[] value) {
+        lastValue = value.clone();
+        isLoaded = true;
         Path temporaryPath = valuePath.resolveSibling("value.tmp");
         try {
             Files.move(Files.write(temporaryPath, value), valuePath, StandardCopyOption.ATOMIC_MOVE);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.australis.core.io.BootMemory;
 import org.australis.core.io.BootRegisters;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,28 @@ class TmpfsBootMemoryTest {
         TmpfsBootMemory.open(mount, second);
         assertThat(TmpfsBootMemory.open(mount, Files.createDirectory(first)).read())
                 .isNull();
+    }
+
+    /** A directory at the path of the value fails its reads and writes, as a lack of file descriptors does. */
+    @Test
+    void runningProcessKeepsItsValueWhileTheFileCannotBeOpened() throws IOException {
+        TmpfsBootMemory.open(mount, disk).write(new byte[] {1});
+        BootMemory memory = TmpfsBootMemory.open(mount, disk);
+        assertThat(memory.read()).containsExactly(1);
+        try (Stream<Path> paths = Files.walk(mount)) {
+            Path valuePath =
+                    paths.filter(path -> path.endsWith("value")).findFirst().orElseThrow();
+            Files.delete(valuePath);
+            Files.createDirectory(valuePath);
+        }
+
+        assertThat(memory.read()).containsExactly(1);
+        memory.write(new byte[] {2});
+        assertThat(memory.read()).containsExactly(2);
+        assertThat(TmpfsBootMemory.open(mount, disk).read()).isNull();
+
+        memory.write(new byte[] {3});
+        assertThat(TmpfsBootMemory.open(mount, disk).read()).containsExactly(3);
     }
 
     @Test
