@@ -52,7 +52,7 @@ Alternating 30 s storms on 36 nodes of 256 MiB, with seed 52001, on 32 idle core
 
 ## Limits of this design
 
-- The minimums of the holders and the copies of one large step are outside the budget. They fit the last third of the heap in the runs above, which is no proof.
+- The minimums of the holders and the copies of one large step are outside the budget. They fit the last third of the heap in the runs above, which is no proof. They did not fit [a small heap](bugs/N2947-aggregations-overshoot-a-small-heap.md), which now has lower quotas.
 - The summaries of the chunks of ingest logs are not counted, and the newest index of each log has a minimum; see [N2945](bugs/N2945-indexes-of-many-ingest-logs.md).
 - The sizes of the catalog, a stream and a replica are constants.
 - Softly reachable blocks cause full collections: 271 in the second run above.

@@ -29,4 +29,14 @@ Test, expected to fail: `OverloadLatenessTest.correctionContinuesWhereItsReplica
 ## With replay jobs
 
 A standby now takes over after 1 s of silence, and copies a small state every second ([replay jobs](../replay-jobs.md)). The test still fails. In its trace, a job over 5 s of input
-takes 6 to 9 s on the busy cores, which is the likely cause.
+takes 6 to 9 s on the busy cores.
+
+A trace of the steps shows the cause. The results of the failed node's jobs are lost. The standby starts one job for two fragments, of which the other is 9.5 s further behind.
+The job reads in time order at 0.6 times real time, so this query's stable output pauses for 22 s.
+
+| Attempt | Pause | Stable output in 10 s | Verdict |
+|---|---|---|---|
+| None | 22 s | 0 s | |
+| Waiting lanes share a job only if their cursors are in the same 2.5 s | 8 s | 1 s | Not kept. Each further job is a pass over the log, and lanes that drifted apart are what made [real storms](../replay-jobs.md) slow. The cost on real nodes was not measured. |
+
+The lane advances by 0.55 s per second even after the pause, so the test's 5 s leave under 1 s for the takeover, which takes 1 s and repeats 1.3 s of input.

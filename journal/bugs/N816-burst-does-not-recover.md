@@ -51,6 +51,7 @@ The first setup no longer falls behind at 800,000 rows/s. At 1,600,000 it does, 
 - **Live rows are late for about 25 s,** because a lane reads its late input in order until it has been 15 s behind for 15 s.
 - **In both runs with the fix, the output of some subscription fell 57 to 79 s behind,** against at most 26 s without it. A trace showed [N2921](N2921-paused-tree-never-ends.md) and [N2922](N2922-fork-postpones-a-skip.md).
 - **With those fixes, the worst staged query was still 63 s behind before it resumed,** in one run. That matches the rule that a chain which was [short of CPU](../../docs/lane-protocol.md#a-shortage-of-cpu) gets no tree until its backlog has 60 s. That run had no trace.
+  A lower `MAX_AWAITED_BACKLOG` has not been tried. It would start trees on saturated cores, so only alternating runs of real nodes on idle cores can judge it.
 - **A query with a lookback over two minutes, or with several stages, can still stop its live output** for a correction that [does not gain on it](../long-lookbacks.md). Over a burst none does.
 - **Queries with a lookback of some seconds are late until the backlog has committed.** Their lanes skip, but the saturated loop runs the warm-up at a fifth of real time. A profile of it had no large single cost.
 
