@@ -249,6 +249,11 @@ Of the ids that were to be fixed by stopping, only N427 is listed. N860 is what 
 the block and filled the hole that the test expects. The test now also waits for the agent's acknowledgement, as `ingestAndRestore` does. Its assertions are unchanged.
 A tester, a model, read the change and accepts it: the wait only establishes the test's premise, that the restore loses acknowledged rows, and weakens no assertion.
 
+## The expected failure of N2947
+
+`StateEstimateTest.aggregationFailsBeforeItAllocatesBeyondItsQuota` read the state's estimate after the failure. That now omits the table which has thrown, so it would pass whatever was allocated.
+The test of the same name in `TableResizeTest` measures the bytes that the thread allocates, for five aggregations. All five fail without the fix.
+
 ## From 322e186d to 91b677f6
 
 Checked by a model that wrote none of these changes. It read the changed and deleted lines of the tests, invariants and checkers of 322e186d and 1b0787af.
