@@ -93,10 +93,11 @@ final class HeaderReader {
             }
             if (!layout.fieldNames().isEmpty()) {
                 if (!layout.isComment(text) && !text.matches("[,;|\\s]*")) {
-                    DelimitedFormat format = new DelimitedFormat(selectDelimiter(line.text()), layout.fieldNames());
-                    if (acceptFirstRecord(format, line)) {
-                        lines.unreadLine(line);
-                        formatText = line.text();
+                    TextRecord record = readFirstRecord(line, lines);
+                    DelimitedFormat format = new DelimitedFormat(selectDelimiter(record.text()), layout.fieldNames());
+                    if (acceptFirstRecord(format, record)) {
+                        lines.unreadLine(record);
+                        formatText = record.text();
                         return format;
                     }
                 }
@@ -242,6 +243,27 @@ final class HeaderReader {
         return line.text().chars().anyMatch(character -> "[{}\"".indexOf(character) >= 0);
     }
 
+    /** Returns {@code line}, together with the rest of its open quoted field if that yields a field per name. */
+    private TextRecord readFirstRecord(TextRecord line, LineReader lines) throws IOException {
+        for (Delimiter delimiter : delimiters) {
+            if (delimiter.hasOpenQuote(line.text())) {
+                TextRecord record = lines.tryReadQuotedLines(line, text -> hasAllFields(selectDelimiter(text), text));
+                return Objects.requireNonNullElse(record, line);
+            } else if (hasAllFields(delimiter, line.text())) {
+                break;
+            }
+        }
+        return line;
+    }
+
+    private boolean hasAllFields(Delimiter delimiter, String text) {
+        try {
+            return new DelimitedFormat(delimiter, layout.fieldNames()).parseFields(text) != null;
+        } catch (AustralisException _) {
+            return false;
+        }
+    }
+
     /** A line with other fields is rejected here, so that it does not determine the delimiter of the rows after it. */
     private boolean acceptFirstRecord(DelimitedFormat format, TextRecord line) {
         try {
@@ -255,11 +277,13 @@ final class HeaderReader {
         }
     }
 
-    /** Without a header, the delimiter is the one that yields a field per name, or the closest count. */
-    private Delimiter selectDelimiter(String line) {
+    /** Without a header, the delimiter is the one that yields a field per name, or the closest count. It must put a line break in quotes. */
+    private Delimiter selectDelimiter(String text) {
+        int lineEnd = text.indexOf('\n');
         return delimiters.stream()
+                .filter(delimiter -> lineEnd < 0 || delimiter.hasOpenQuote(text.substring(0, lineEnd)))
                 .min(Comparator.comparingInt(
-                        delimiter -> Math.abs(delimiter.splitFieldsIfValid(line).size()
+                        delimiter -> Math.abs(delimiter.splitFieldsIfValid(text).size()
                                 - layout.fieldNames().size())))
                 .orElseThrow();
     }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts UTF-8 input into lines that end in LF, CRLF or CR. It never reads ahead of the line that it returns. */
@@ -102,6 +103,16 @@ final class LineReader {
      * limit precedes the closing quote, a file fails. Live input continues after {@code first}, which is then a bad row.
      */
     TextRecord readQuotedLines(TextRecord first) throws IOException {
+        TextRecord record = tryReadQuotedLines(first, _ -> true);
+        if (record == null && input.framing() == Input.Framing.FILE) {
+            throw input.createError(first.lineNumber(), "a quoted field has no closing quote");
+        }
+        return record == null ? first : record;
+    }
+
+    /** Like {@link #readQuotedLines}, but returns null and continues after {@code first} unless the record is closed and {@code isValid}. */
+    @Nullable
+    TextRecord tryReadQuotedLines(TextRecord first, Predicate<String> isValid) throws IOException {
         markIndex = start;
         boolean followsCarriageReturn = afterCarriageReturn;
         StringBuilder text = new StringBuilder(first.text());
@@ -114,18 +125,18 @@ final class LineReader {
             text.append('\n').append(line.text());
             validUtf8 &= line.validUtf8();
             if (Delimiter.hasOddQuoteCount(line.text())) {
+                if (!isValid.test(text.toString())) {
+                    break;
+                }
                 markIndex = -1;
                 return new TextRecord(first.lineNumber(), text.toString(), validUtf8);
             }
-        }
-        if (input.framing() == Input.Framing.FILE) {
-            throw input.createError(first.lineNumber(), "a quoted field has no closing quote");
         }
         start = markIndex;
         markIndex = -1;
         lineCount = first.lineNumber();
         afterCarriageReturn = followsCarriageReturn;
-        return first;
+        return null;
     }
 
     /** Returns whether some, but not all, lines of a record have been read. */

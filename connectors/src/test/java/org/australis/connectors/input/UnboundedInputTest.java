@@ -68,6 +68,41 @@ class UnboundedInputTest {
         assertThat(readValues(input)).hasSize(301).containsOnly("1");
     }
 
+    /** In the second text, whitespace would split the first line into one field per column. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a\nb", "line one\r\n\r\nline two", "\n"})
+    void theFirstRowWithoutAHeaderMayHaveALineBreak(String note) throws InterruptedException {
+        for (Input.Framing framing : Input.Framing.values()) {
+            for (String delimiter : List.of(",", ";", "\t")) {
+                String rows = "2027-01-01 00:00:01,\"" + note + "\",10\n2027-01-01 00:00:02,c,20\n";
+                Input input = Input.fromStandardInput(createStream(rows.replace(",", delimiter)))
+                        .withFraming(framing);
+                assertThat(readValues(input, Map.of("columns", "ts,note,n"))).containsExactly("1", "2");
+            }
+        }
+    }
+
+    @Test
+    void aLaterReaderGetsTheDelimiterFromAFirstRowWithALineBreak() throws InterruptedException {
+        Map<String, String> options = Map.of("columns", "note,ts,n");
+        Input first = Input.fromStandardInput(createStream("\"a\nb\";2027-01-01;10\n"));
+        TextPosition position = readChunks(first, options).getLast().getEndPosition();
+        Input rest = new Input(
+                "rest",
+                "-",
+                (input, context) -> context.readText(input, createStream("c;2027-01-01;20\n"), position, end -> end),
+                Input.Framing.FOLLOWED);
+        assertThat(readValues(rest, options)).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"c", "\"c\"", "6\""})
+    void aTitleWithAnOpenQuoteIsOneBadRow(String note) throws InterruptedException {
+        String text = "field \"M31\n2027-01-01,10,b\n2027-01-01,20," + note + "\n";
+        Input input = Input.fromStandardInput(createStream(text)).withFraming(Input.Framing.FILE);
+        assertThat(readValues(input, Map.of("columns", "ts,n,note"))).containsExactly("rejected line 1", "1", "2");
+    }
+
     @Test
     void anOpenQuoteEndsWithItsDatagram() throws InterruptedException {
         Input input = Input.fromStandardInput(createStream(
