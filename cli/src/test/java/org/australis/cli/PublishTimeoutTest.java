@@ -21,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -125,6 +126,44 @@ class PublishTimeoutTest extends SingleNodeFixture {
     void anExpiredTransactionIsRepeated() throws Exception {
         SUSPENSION.set(() -> waitForAbort("expired"));
         assertThat(publishRow("expired").assertSuccess().errors()).contains("retrying", "published 1 records");
+    }
+
+    /** The transaction needs 8 s at each attempt, and the configured timeout is 3 s. */
+    @Test
+    void aTransactionThatNeedsLongerThanItsTimeoutIsCommitted() throws Exception {
+        String name = "slow";
+        AtomicInteger abortCount = new AtomicInteger();
+        SUSPENSION.set(new Callable<TransactionState>() {
+            @Override
+            public TransactionState call() throws Exception {
+                waitForState(name, TransactionState.ONGOING);
+                if (fetchTimeoutMillis(name) >= 8000 || abortCount.incrementAndGet() > 2) {
+                    return TransactionState.ONGOING;
+                }
+                SUSPENSION.set(this);
+                return waitForAbort(name);
+            }
+        });
+
+        assertThat(publishRow(name).assertSuccess().errors()).contains("exceeded its timeout", "published 1 records");
+
+        assertThat(abortCount).hasValue(2);
+        assertPublishedOnce(name);
+    }
+
+    /** The producer with the doubled timeout fails, as it does above {@code transaction.max.timeout.ms}. */
+    @Test
+    void aRefusedTimeoutIsLoweredAgain() throws Exception {
+        SUSPENSION.set(() -> {
+            UNRESOLVED_BROKER_ACTION.set(() -> {
+                throw new IllegalStateException("the transaction timeout is refused");
+            });
+            return waitForAbort("refused");
+        });
+
+        assertThat(publishRow("refused").assertSuccess().errors()).contains("published 1 records");
+
+        assertThat(fetchTimeoutMillis("refused")).isLessThanOrEqualTo(3000);
     }
 
     @Test
@@ -721,6 +760,15 @@ class PublishTimeoutTest extends SingleNodeFixture {
         return new Object[] {
             "publish", name + "_rows", "--topic", name, "--transactional-id", name, "--kafka-config", configFile
         };
+    }
+
+    private static long fetchTimeoutMillis(String transactionalId) throws Exception {
+        try (Admin admin = broker.createAdmin()) {
+            return admin.describeTransactions(List.of(transactionalId))
+                    .description(transactionalId)
+                    .get()
+                    .transactionTimeoutMs();
+        }
     }
 
     private static TransactionState waitForAbort(String transactionalId) throws Exception {

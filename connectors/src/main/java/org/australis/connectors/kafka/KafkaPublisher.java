@@ -79,14 +79,28 @@ public final class KafkaPublisher {
                 messages.accept("the output has ended; published " + committedRecordCount + " records");
                 return;
             } catch (KafkaException exception) {
-                if (!hasConnected || !(isTransient(exception) || isTransactionExpired())) {
+                if (!hasConnected
+                        || !(isTransient(exception)
+                                || isTransactionExpired()
+                                || takeoverDetector.tryRestoreTimeout())) {
                     throw exception;
                 }
                 messages.accept("Kafka: " + exception.getMessage() + "; retrying");
+                raiseExceededTimeout();
             } finally {
                 transactionNanos = null;
             }
             Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    private void raiseExceededTimeout() {
+        int timeoutMillis = takeoverDetector.getTimeoutMillis();
+        if (transactionNanos != null
+                && System.nanoTime() - transactionNanos >= timeoutMillis * Timestamps.MILLISECOND) {
+            takeoverDetector.raiseTimeout();
+            messages.accept("the transaction has exceeded its timeout of " + timeoutMillis
+                    + " ms; doubling that, if the broker's transaction.max.timeout.ms permits it");
         }
     }
 

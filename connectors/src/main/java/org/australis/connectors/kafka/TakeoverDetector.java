@@ -11,12 +11,12 @@ import org.apache.kafka.common.KafkaException;
  */
 final class TakeoverDetector {
     private final String transactionalId;
-    private final int timeoutMillis;
+    private int timeoutMillis;
+    /** That of the last successful {@code initTransactions}, or 0. */
+    private int acceptedTimeoutMillis;
 
     /** Those of this run and its predecessors, to which a coordinator returns if it loses the end of its log. */
     private final Set<Long> knownTimeoutsMillis = new HashSet<>();
-
-    private boolean hasOwnedId;
 
     TakeoverDetector(KafkaOutput output) {
         transactionalId = output.transactionalId();
@@ -25,14 +25,27 @@ final class TakeoverDetector {
         knownTimeoutsMillis.add((long) timeoutMillis);
     }
 
-    /** Returns the transaction timeout of this run, which is up to a tenth below the configured one. */
+    /** Returns the transaction timeout of this run, which begins up to a tenth below the configured one. */
     int getTimeoutMillis() {
         return timeoutMillis;
     }
 
+    /** Doubles the timeout, since the records of one event share a transaction, which may need longer at each attempt. */
+    void raiseTimeout() {
+        timeoutMillis = Math.clamp(2L * acceptedTimeoutMillis, 1, Integer.MAX_VALUE);
+        knownTimeoutsMillis.add((long) timeoutMillis);
+    }
+
+    /** Undoes a {@link #raiseTimeout} that the broker has not accepted, and returns whether there was one. */
+    boolean tryRestoreTimeout() {
+        boolean isRaised = acceptedTimeoutMillis != 0 && timeoutMillis != acceptedTimeoutMillis;
+        timeoutMillis = isRaised ? acceptedTimeoutMillis : timeoutMillis;
+        return isRaised;
+    }
+
     /** Call it with the coordinator's timeout before each {@code initTransactions}. */
     void requireNoSuccessor(long currentTimeoutMillis) {
-        if (!hasOwnedId) {
+        if (acceptedTimeoutMillis == 0) {
             knownTimeoutsMillis.add(currentTimeoutMillis);
         } else if (!knownTimeoutsMillis.contains(currentTimeoutMillis)) {
             throw createTakeoverError(transactionalId);
@@ -41,7 +54,7 @@ final class TakeoverDetector {
 
     /** Call it after each {@code initTransactions}. */
     void recordOwnership() {
-        hasOwnedId = true;
+        acceptedTimeoutMillis = timeoutMillis;
     }
 
     static KafkaException createTakeoverError(String transactionalId) {
