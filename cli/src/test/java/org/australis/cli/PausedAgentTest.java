@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import org.australis.core.time.Timestamps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -40,6 +41,26 @@ class PausedAgentTest extends SingleNodeFixture {
                         "subscribe", "distant_rows", "--stable-only", "--format=csv", "--until", time.plusMillis(1));
                 assertThat(result.assertSuccess().output().lines().skip(1))
                         .containsExactlyInAnyOrder("1,11,0", "1,11,1", "1,11,2", "1,11,3");
+            }
+        }
+    }
+
+    /** A backlog may hold the clock for 40 s after this pause. */
+    @Test
+    void healthChecksAfterAPauseDoNotHoldTheClock() throws Exception {
+        createTable("checked", 1);
+        Path path = directory.resolve("checked.socket");
+        try (CommandProcess agent =
+                startCommand("ingest", "checked", "--listen=unix:" + path, "--stream=1", "--max-lag=100ms")) {
+            agent.waitForOutput("boundary 2");
+            agent.sendSignal("STOP");
+            Thread.sleep(Duration.ofSeconds(10));
+            Instant pauseEnd = Instant.now();
+            agent.sendSignal("CONT");
+            while (listStatuses("checked").getFirst().liveFrontier() < Timestamps.fromInstant(pauseEnd)) {
+                assertThat(Instant.now()).isBefore(pauseEnd.plusSeconds(30));
+                GapTest.sendText(path, "\n");
+                Thread.sleep(200);
             }
         }
     }

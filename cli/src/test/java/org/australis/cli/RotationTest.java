@@ -65,14 +65,17 @@ class RotationTest extends SingleNodeFixture {
     }
 
     /** The first agent holds the late row, and has no boundary with which to compare it. */
-    @Test
-    void aLateFirstRowAfterATruncationIsNoProofForTheNextRun() throws Exception {
-        Path file = truncateFollowedFile("uncompared", "0.5,1,5");
-        try (CommandProcess agent = startCommand("ingest", "uncompared", file, "--follow")) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateFirstRowAfterATruncationIsNoProofForTheNextRun(boolean declaresRepetition) throws Exception {
+        String table = "uncompared_" + declaresRepetition;
+        String option = declaresRepetition ? "--on-overlap=repeat" : "--max-disorder=1s";
+        Path file = truncateFollowedFile(table, "0.5,1,5");
+        try (CommandProcess agent = startCommand("ingest", table, file, "--follow", option)) {
             agent.waitForOutput("rows read 1");
         }
         appendText(file, formatTime(5) + ",1,50\n" + formatTime(7) + ",1,70\n" + formatTime(9) + ",1,90\n");
-        assertGapAfterTruncation("uncompared", file);
+        assertGapAfterTruncation(table, file, option);
     }
 
     /** The first agent has spooled the segment with the late row, but the node has not got it. */
@@ -96,6 +99,36 @@ class RotationTest extends SingleNodeFixture {
     void aLateFirstRowAfterATruncationIsNoProofWithResume() throws Exception {
         Path file = truncateFollowedFile("skipped", "0.5,1,5", "5,1,50", "7,1,70", "9,1,90");
         assertGapAfterTruncation("skipped", file, "--resume");
+    }
+
+    @Test
+    void aLateFirstRowOfAnotherStreamAfterATruncationIsNoProof() throws Exception {
+        createTable("crossed", 1, 2);
+        Path file = writeFile("0,1,1", "1,1,10", "3,1,30");
+        try (CommandProcess agent = startCommand("ingest", "crossed", file, "--follow")) {
+            agent.waitForOutput("acknowledged 2");
+        }
+        Files.writeString(file, formatRows("0.5,2,5", "5,1,50", "7,1,70", "9,1,90"));
+        assertGapAfterTruncation("crossed", file);
+    }
+
+    @Test
+    void aFileThatBeginsInTheSpanOfAPauseLeavesNoHoleAfterIt() throws Exception {
+        createTable("suspended", 1, 2);
+        runCommand("ingest", "suspended", writeFile("0,2,2"), "--until", formatTime(2))
+                .assertSuccess();
+        Path file = writeFile("1,1,10", "3,1,30");
+        startFollowing("suspended", file).close();
+        runCommand("sql", "-e", "ALTER STREAM '1' INTO suspended PAUSE").assertSuccess();
+        runCommand("ingest", "suspended", writeFile(), "--stream=2", "--until", formatTime(6))
+                .assertSuccess();
+        readRecordUntil("suspended", 6);
+        runCommand("sql", "-e", "ALTER STREAM '1' INTO suspended RESUME").assertSuccess();
+        runCommand("ingest", "suspended", writeFile(), "--stream=2", "--close").assertSuccess();
+        Files.writeString(file, formatRows("4,1,40", "6.5,1,65", "9,1,90"));
+        try (CommandProcess _ = startFollowing("suspended", file, "--on-gap=abandon")) {
+            assertThat(readRecordUntil("suspended", 8)).isEqualTo("2,12,2 1,11,10 1,11,65");
+        }
     }
 
     /** Returns a file that was followed up to second 2, and then truncated and written with {@code rows}. */
