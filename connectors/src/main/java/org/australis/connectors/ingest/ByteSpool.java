@@ -132,7 +132,6 @@ final class ByteSpool implements ByteSink {
     @Override
     public synchronized long openConnection() throws IOException {
         requireNotStopped();
-        senderDelay.recordActivity(System.nanoTime(), true);
         connections.put(++connectionCount, new Connection());
         notifyAll();
         return connectionCount;
@@ -172,7 +171,7 @@ final class ByteSpool implements ByteSink {
         } finally {
             synchronized (this) {
                 activeWriteCount--;
-                senderDelay.recordActivity(System.nanoTime(), true);
+                senderDelay.recordActivity(System.nanoTime());
                 connection.fileOffsets.add(fileOffset);
                 connection.size += byteCount;
                 unreadByteCount += byteCount;
@@ -218,8 +217,13 @@ final class ByteSpool implements ByteSink {
 
     @Override
     public synchronized void recordPoll(long startNanos) {
-        senderDelay.recordActivity(System.nanoTime(), false);
+        senderDelay.recordActivity(System.nanoTime());
         pollNanos = startNanos - senderDelay.getGraceNanos();
+    }
+
+    /** See {@link LiveInput#recordBacklog}. */
+    synchronized void recordBacklog() {
+        senderDelay.recordBacklog();
     }
 
     /** For input that cannot be polled: the writer waits in a read until its next {@link #appendBytes}. */

@@ -159,6 +159,11 @@ final class Capture implements LiveInput, Closeable {
     }
 
     @Override
+    public void recordBacklog() {
+        spool.recordBacklog();
+    }
+
+    @Override
     public boolean isIdleSince(long connection, long nanos) {
         return spool.isIdleSince(connection, nanos);
     }

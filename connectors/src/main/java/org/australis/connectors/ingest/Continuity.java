@@ -26,6 +26,9 @@ final class Continuity {
     /** Earlier runs of this input have consumed rows before this time, so this run has only a part of them. */
     private final long resumedRowsEnd;
 
+    /** A row of a followed file before this time is late for the content that a break has ended. */
+    private final long precedingBoundary;
+
     private @Nullable String inputId;
     private @Nullable Overlap overlap;
     private boolean followsGap;
@@ -67,6 +70,7 @@ final class Continuity {
         inputId = cursor != null
                 ? cursor.inputId()
                 : mode == Mode.REDIRECTED_FILE ? RunDirectory.createUniqueName() : null;
+        precedingBoundary = cursor == null ? Timestamps.BEGINNING : cursor.findPrecedingBoundary();
         followsGap = cursor != null && cursor.followsGap();
         overlap = cursor != null && cursor.overlap() != null ? cursor.overlap() : options.overlap();
         declaresGapsEmpty = mode.isFinite() && options.gapPolicy() == null;
@@ -163,9 +167,11 @@ final class Continuity {
                 || options.overlap() == Overlap.REPEAT;
         boolean beginsBefore =
                 earliestRowTime < start && followsRows && precedesAllRows && (beginsWithProducer || isCompared);
+        boolean mayBeginLate = !isCompared && mayBeLate(point, earliestRowTime);
         // A row exactly at the boundary may be any row of its block.
         boolean beginsHole = earliestRowTime == start && start < point.boundary();
-        if (mayRepeat() && (beginsBefore || (beginsHole && (beginsWithProducer || followsEmptySpan)))) {
+        if (mayRepeat()
+                && ((beginsBefore && !mayBeginLate) || (beginsHole && (beginsWithProducer || followsEmptySpan)))) {
             return start;
         }
         // A restarted producer may begin with an old marker, so only a row or a topic's offsets reach into a hole.
@@ -177,7 +183,8 @@ final class Continuity {
             long from = mode == Mode.FILES && startBoundary != Timestamps.END ? startBoundary : rowsFrom;
             return Math.min(options.completeFrom(), needsRow ? Math.max(from, earliestRowTime) : from);
         }
-        if (hasExtendedStream(point) || (options.overlap() == Overlap.REPEAT && earliestRowTime < point.heldEnd())) {
+        if (hasExtendedStream(point)
+                || (options.overlap() == Overlap.REPEAT && earliestRowTime < point.heldEnd() && !mayBeginLate)) {
             return Math.max(start, resumeTime);
         }
         long provenFrom = Math.min(options.completeFrom(), Math.min(rowsFrom, inputEnd));
@@ -237,7 +244,9 @@ final class Continuity {
 
     /** Returns whether a row proves nothing about the rows before it unless it is compared, since it may be late instead of repeated. */
     boolean mayBeLate(ResumePoint point, long time) {
-        return mode == Mode.FOLLOWED_FILE && followsGap && time < point.boundary();
+        // A pause has advanced the boundary without any input.
+        boolean isPassed = time < precedingBoundary || (time < point.boundary() && !point.isAbandoned(time));
+        return mode == Mode.FOLLOWED_FILE && followsGap && isPassed;
     }
 
     /** Returns whether input that begins after the boundary of a stream declares the span between them empty, without a proof. */

@@ -85,6 +85,11 @@ public final class DisorderFilter {
         return Math.max(declaredBoundary, Timestamps.subtract(progress.getConfirmedTime(), maxDisorderNanos));
     }
 
+    /** Returns the boundary that the rows would set if every other connection were idle. */
+    long computeIdleBoundary() {
+        return Timestamps.subtract(progress.getLatestTime(), maxDisorderNanos);
+    }
+
     public long getLatestTime() {
         return latestTime;
     }

@@ -26,6 +26,7 @@ import org.australis.connectors.listen.SocketListener;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.runtime.Directories;
@@ -115,9 +116,9 @@ public final class Ingest implements Closeable {
                 file.forgetEarlierWrites();
             }
             if (cursor != null && cursor.isRejected()) {
-                cursor = beginFile(file, key, cursor, cursor.followsGap());
+                cursor = repeatFile(file, key, cursor);
             } else if (cursor == null || !file.tryResume(cursor.state())) {
-                cursor = beginFile(file, key, cursor, cursor != null);
+                cursor = beginFile(file, key, cursor);
             }
             IngestOptions runOptions = options;
             for (boolean isFirstRun = true; ; isFirstRun = false) {
@@ -131,7 +132,7 @@ public final class Ingest implements Closeable {
                     cursor = restartFile(file, key, run, exception);
                     continue;
                 }
-                cursor = beginFile(file, key, run.getCursor(), true);
+                cursor = beginFile(file, key, run.getCursor());
                 runOptions = isFirstRun && file.tryRestartAt(initialState) ? options : options.withoutDeclaredStart();
             }
         }
@@ -146,15 +147,22 @@ public final class Ingest implements Closeable {
         }
     }
 
-    /** Stores and returns the cursor of a new input at the start of the current file. */
-    private InputCursor beginFile(FollowedFile file, String key, @Nullable InputCursor previous, boolean followsGap)
-            throws IOException {
-
-        if (followsGap) {
+    /** Stores and returns the cursor of a new input at the start of the current file. A gap separates it from {@code previous}. */
+    private InputCursor beginFile(FollowedFile file, String key, @Nullable InputCursor previous) throws IOException {
+        long precedingBoundary = Timestamps.BEGINNING;
+        if (previous != null) {
             messages.accept(
                     key + " may have been rotated or truncated before an agent read it; reading it from its start");
+            precedingBoundary = Math.max(
+                    previous.findPrecedingBoundary(), previous.state().times().boundary());
         }
-        return storeNewCursor(key, previous, followsGap, null, file.createInitialState());
+        return storeNewCursor(key, previous, previous != null, null, file.createInitialState(), precedingBoundary);
+    }
+
+    /** Like {@link #beginFile}, for an input that replaces the rejected one of {@code last}. */
+    private InputCursor repeatFile(FollowedFile file, String key, InputCursor last) throws IOException {
+        return storeNewCursor(
+                key, last, last.followsGap(), null, file.createInitialState(), last.findPrecedingBoundary());
     }
 
     /**
@@ -165,13 +173,13 @@ public final class Ingest implements Closeable {
             throws IOException {
         InputCursor last = run.getCursor();
         if (!run.canSkipContradiction()) {
-            beginFile(file, key, last, last.followsGap());
+            repeatFile(file, key, last);
             throw conflict;
         }
         messages.accept(
                 key + " lacks committed rows or has others; skipping its committed spans, after which a gap follows");
         ReadState state = file.createInitialState().withLossFrom(run.findCommittedEnd());
-        return storeNewCursor(key, last, true, ContinuityOptions.Overlap.REPEAT, state);
+        return storeNewCursor(key, last, true, ContinuityOptions.Overlap.REPEAT, state, last.findPrecedingBoundary());
     }
 
     private InputCursor storeNewCursor(
@@ -179,9 +187,18 @@ public final class Ingest implements Closeable {
             @Nullable InputCursor previous,
             boolean followsGap,
             ContinuityOptions.@Nullable Overlap overlap,
-            ReadState state) {
+            ReadState state,
+            long precedingBoundary) {
         long number = previous == null ? 1 : previous.sequenceNumber() + 1;
-        InputCursor cursor = new InputCursor(key, number, RunDirectory.createUniqueName(), followsGap, overlap, state);
+        InputCursor cursor = new InputCursor(
+                key,
+                number,
+                RunDirectory.createUniqueName(),
+                followsGap,
+                overlap,
+                state,
+                precedingBoundary == Timestamps.BEGINNING ? null : precedingBoundary,
+                false);
         if (options.usesSpool()) {
             getContext().registry().storeCursor(cursor);
         }

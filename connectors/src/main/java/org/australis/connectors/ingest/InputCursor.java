@@ -2,6 +2,7 @@ package org.australis.connectors.ingest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import org.australis.connectors.ingest.ContinuityOptions.Overlap;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputId identifies a sequence of lines that has been read without a gap
  * @param followsGap whether lines before that sequence may be missing
  * @param overlap how that sequence relates to the rows that earlier ones have left, or null if that is unknown
+ * @param precedingBoundary the latest one that the earlier sequences of a followed file have reached, or null
  * @param isRejected whether that sequence has contradicted the record, so that rows before the cursor are not sent; omitted if false
  */
 record InputCursor(
@@ -24,6 +26,7 @@ record InputCursor(
         boolean followsGap,
         @Nullable Overlap overlap,
         ReadState state,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long precedingBoundary,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isRejected) {
     InputCursor(
             String key,
@@ -32,7 +35,7 @@ record InputCursor(
             boolean followsGap,
             @Nullable Overlap overlap,
             ReadState state) {
-        this(key, sequenceNumber, inputId, followsGap, overlap, state, false);
+        this(key, sequenceNumber, inputId, followsGap, overlap, state, null, false);
     }
 
     static InputCursor decodeCursor(String text) {
@@ -43,12 +46,25 @@ record InputCursor(
     InputCursor advanceCursor(Continuity input, ReadState newState) {
         return newState.equals(state) && input.followsGap() == followsGap && input.getOverlap() == overlap
                 ? this
-                : new InputCursor(key, sequenceNumber + 1, inputId, input.followsGap(), input.getOverlap(), newState);
+                : new InputCursor(
+                        key,
+                        sequenceNumber + 1,
+                        inputId,
+                        input.followsGap(),
+                        input.getOverlap(),
+                        newState,
+                        precedingBoundary,
+                        false);
     }
 
     /** Returns the next cursor, from which no run continues. */
     InputCursor withRejection() {
-        return new InputCursor(key, sequenceNumber + 1, inputId, followsGap, overlap, state, true);
+        return new InputCursor(key, sequenceNumber + 1, inputId, followsGap, overlap, state, precedingBoundary, true);
+    }
+
+    /** Returns BEGINNING if no earlier sequence has had a boundary. */
+    long findPrecedingBoundary() {
+        return Objects.requireNonNullElse(precedingBoundary, Timestamps.BEGINNING);
     }
 
     /** Returns a time by which no line of the sequence had arrived, apart from those that its first run has found. */

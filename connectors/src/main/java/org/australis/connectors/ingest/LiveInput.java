@@ -12,6 +12,9 @@ interface LiveInput {
     /** Returns whether the source has been asked for its bytes at or after {@code nanos}, a value of {@code System.nanoTime}. */
     boolean hasPolledSince(long nanos);
 
+    /** Records a row or marker that would be late if the input had been taken for idle, so its sender may have more. */
+    default void recordBacklog() {}
+
     /** Returns whether a connection has delivered nothing since {@code nanos}, when its reader had submitted everything. */
     default boolean isIdleSince(long connection, long nanos) {
         return true;

@@ -1,5 +1,6 @@
 package org.australis.connectors.ingest;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -106,7 +107,14 @@ final class ReaderFeed implements RowFeed {
             liveInput.takeLosses().forEach(rejections);
         }
         hasLossSinceProposal |= chunk.isLoss();
+        long markerTime = chunk.getMarker().orElse(Timestamps.END);
+        markerTime = markerTime > filter.getBoundary() ? markerTime : Timestamps.END;
         Batch rows = filter.filterRows(chunk, _ -> idleTime, rejections);
+        long earliestTime = Arrays.stream(rows.times(), 0, rows.rowCount()).reduce(markerTime, Math::min);
+        if (liveInput != null
+                && earliestTime < Math.max(options.computeClockBoundary(), filter.computeIdleBoundary())) {
+            liveInput.recordBacklog();
+        }
         endOrderedLoss(filter);
         confirmProposal(filter, Math.max(state.connectionCount(), chunk.getConnection()));
         state = state.addChunk(chunk, filter.getState());

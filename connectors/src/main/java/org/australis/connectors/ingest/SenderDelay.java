@@ -15,36 +15,37 @@ final class SenderDelay {
 
     private static final long MAX_DELAY_NANOS = 30 * Timestamps.SECOND;
 
-    /** A sender that is never silent has caught up after this multiple of its delay. */
+    /** A sender that still sends old rows after this multiple of its delay is late by itself. */
     private static final int CATCH_UP_FACTOR = 4;
 
     private long delayNanos;
     private long activityNanos;
 
-    /** The end of the last stall, or the arrival of the last input. */
-    private long silenceStartNanos;
+    /** For how much more running time no backlog must arrive, until the senders have caught up. */
+    private long remainingSilenceNanos;
 
     SenderDelay(long nowNanos) {
         activityNanos = nowNanos;
-        silenceStartNanos = nowNanos;
     }
 
-    /** Records that the receiver has polled its input or, if {@code hasInput}, has got bytes or a connection. */
-    void recordActivity(long nowNanos, boolean hasInput) {
+    /** Records that the receiver has polled its input, or has got bytes. */
+    void recordActivity(long nowNanos) {
         long intervalNanos = nowNanos - activityNanos;
         long stallNanos = Math.max(0, intervalNanos - MAX_POLL_INTERVAL_NANOS);
-        long recoveredNanos = (intervalNanos - stallNanos) / CATCH_UP_FACTOR;
+        long runningNanos = intervalNanos - stallNanos;
         activityNanos = nowNanos;
-        if (hasInput || stallNanos > 0) {
-            silenceStartNanos = nowNanos;
-        }
-        delayNanos = nowNanos - silenceStartNanos >= MAX_SILENCE_NANOS
-                ? 0
-                : Math.clamp(delayNanos + stallNanos - recoveredNanos, 0, MAX_DELAY_NANOS);
+        delayNanos = Math.min(Math.max(0, delayNanos - runningNanos / CATCH_UP_FACTOR) + stallNanos, MAX_DELAY_NANOS);
+        remainingSilenceNanos =
+                Math.min(Math.max(0, remainingSilenceNanos - runningNanos) + stallNanos, MAX_SILENCE_NANOS);
+    }
+
+    /** See {@link LiveInput#recordBacklog}. */
+    void recordBacklog() {
+        remainingSilenceNanos = Math.min(delayNanos, MAX_SILENCE_NANOS);
     }
 
     /** Returns how long the input must stay idle until nothing is pending that would have arrived without the stalls. */
     long getGraceNanos() {
-        return Math.min(delayNanos, MAX_SILENCE_NANOS);
+        return remainingSilenceNanos == 0 ? 0 : Math.min(delayNanos, MAX_SILENCE_NANOS);
     }
 }

@@ -23,7 +23,7 @@ class SenderDelayTest {
     }
 
     @Test
-    void twoSecondsOfSilenceEndTheGrace() {
+    void twoSecondsWithoutABacklogEndTheGrace() {
         stallReceiver(10 * SECOND);
         pollInput(SECOND, false);
         pollInput(SECOND, true);
@@ -34,7 +34,7 @@ class SenderDelayTest {
     }
 
     @Test
-    void theGraceOfASenderThatIsNeverSilentEndsWithinTwoMinutes() {
+    void theGraceOfAnEndlessBacklogEndsWithinTwoMinutes() {
         stallReceiver(3600 * SECOND);
         pollInput(110 * SECOND, true);
         assertThat(delay.getGraceNanos()).isEqualTo(2 * SECOND);
@@ -42,15 +42,27 @@ class SenderDelayTest {
         assertThat(delay.getGraceNanos()).isZero();
     }
 
-    private void stallReceiver(long durationNanos) {
-        nowNanos += durationNanos;
-        delay.recordActivity(nowNanos, false);
+    @Test
+    void aShortStallDoesNotRenewTheGraceOfALongOne() {
+        stallReceiver(10 * SECOND);
+        pollInput(2 * SECOND, false);
+        stallReceiver(100 * MILLISECOND);
+        pollInput(100 * MILLISECOND, false);
+        assertThat(delay.getGraceNanos()).isZero();
     }
 
-    private void pollInput(long durationNanos, boolean hasInput) {
+    private void stallReceiver(long durationNanos) {
+        nowNanos += durationNanos;
+        delay.recordActivity(nowNanos);
+    }
+
+    private void pollInput(long durationNanos, boolean hasBacklog) {
         for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
             nowNanos += 20 * MILLISECOND;
-            delay.recordActivity(nowNanos, hasInput);
+            delay.recordActivity(nowNanos);
+            if (hasBacklog) {
+                delay.recordBacklog();
+            }
         }
     }
 }
