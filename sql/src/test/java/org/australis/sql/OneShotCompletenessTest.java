@@ -204,6 +204,38 @@ class OneShotCompletenessTest {
         assertThat(tables.openReaderCount).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a.ts, b.ts FROM a JOIN b ON b.ts BETWEEN a.ts AND a.ts + INTERVAL '2' SECOND",
+                "SELECT a.ts, b.ts FROM a LEFT JOIN b ON b.k = a.k AND b.ts BETWEEN a.ts AND a.ts + INTERVAL '2' SECOND",
+                "SELECT b.ts, a.ts FROM a JOIN b ON b.ts BETWEEN a.ts AND a.ts + INTERVAL '2' SECOND"
+            })
+    void descendingOrderHasTheSameRowsIfATableLags(String select) {
+        for (String laggingTable : List.of("a", "b")) {
+            for (long frontier : List.of(0L, FRONTIER, 2 * FRONTIER)) {
+                input.frontiersByTable.clear();
+                input.frontiersByTable.put(laggingTable, frontier);
+                assertThat(runSelect(select + " ORDER BY 1 DESC"))
+                        .as("%s ends at %d", laggingTable, frontier)
+                        .isNotEmpty()
+                        .isEqualTo(runSelect(select));
+            }
+        }
+    }
+
+    @Test
+    void descendingOrderHasTheSameRowsIfTheInputIsTrimmed() {
+        String select = "SELECT a.ts, b.ts FROM a JOIN b ON b.ts BETWEEN a.ts AND a.ts + INTERVAL '2' SECOND";
+        for (long time = -FRONTIER; time < FRONTIER; time += 300 * Timestamps.MILLISECOND) {
+            input.retainedFrom = time;
+            assertThat(runSelect(select + " ORDER BY 1 DESC"))
+                    .as("trimmed before %d", time)
+                    .isNotEmpty()
+                    .isEqualTo(runSelect(select));
+        }
+    }
+
     @Test
     void frontierBeforeTheRetainedRowsIsRefused() {
         input.retainedFrom = Timestamps.SECOND;

@@ -40,6 +40,7 @@ final class ContinuousPart {
 
     private final Execution execution;
     private final boolean checksNamedSpans;
+    private final long maxEnd;
     private final QueryPlan plan;
     private final RowTimes outputTimes;
     private final List<SelectInput.Request> requests = new ArrayList<>();
@@ -48,8 +49,12 @@ final class ContinuousPart {
 
     private final Set<String> outputTables = new HashSet<>();
 
-    /** {@code checksNamedSpans} is whether {@link #run} calls {@link #requireNamedSpans}. */
-    ContinuousPart(Execution execution, OperatorTree tree, boolean checksNamedSpans) {
+    /**
+     * @param checksNamedSpans whether {@link #run} calls {@link #requireNamedSpans}
+     * @param maxEnd the result time from which rows are omitted, even if their input is complete
+     */
+    ContinuousPart(Execution execution, OperatorTree tree, boolean checksNamedSpans, long maxEnd) {
+        this.maxEnd = maxEnd;
         this.checksNamedSpans = checksNamedSpans;
         this.execution = execution;
         plan = StagePlanner.planStages(tree, tree.root().schema(), PlannerOptions.DEFAULT);
@@ -229,7 +234,7 @@ final class ContinuousPart {
     /** Returns the span in which all needed input is readable. */
     private Span findCoveredSpan() {
         long from = Timestamps.BEGINNING;
-        long to = Timestamps.END;
+        long to = maxEnd;
         for (SelectInput.Request request : requests) {
             SelectInput.Extent extent = getExtent(request);
             to = request.span().to() <= extent.frontier() ? to : Math.min(to, extent.frontier());

@@ -42,6 +42,7 @@ final class RelationRunner {
     private final SqlCatalog catalog;
     private final Position position;
     private final boolean checksNamedSpans;
+    private final long maxEnd;
     private final Map<String, RowTimes> timesByRecord = new HashMap<>();
 
     /** Passes rows to its argument. */
@@ -50,19 +51,25 @@ final class RelationRunner {
     }
 
     RelationRunner(Execution execution, SqlCatalog catalog, Position position) {
-        this(execution, catalog, position, true);
+        this(execution, catalog, position, true, Timestamps.END);
     }
 
-    private RelationRunner(Execution execution, SqlCatalog catalog, Position position, boolean checksNamedSpans) {
+    private RelationRunner(
+            Execution execution, SqlCatalog catalog, Position position, boolean checksNamedSpans, long maxEnd) {
+        this.maxEnd = maxEnd;
         this.checksNamedSpans = checksNamedSpans;
         this.execution = execution;
         this.catalog = catalog;
         this.position = position;
     }
 
-    /** Returns a runner for relations whose time bounds only divide a span that has been checked. */
-    RelationRunner skipSpanChecks() {
-        return new RelationRunner(execution, catalog, position, false);
+    /**
+     * Returns a runner for relations whose time bounds only divide the span of {@code part}, which has been checked. They end where
+     * {@code part} does, although a narrower span may not need the table that lags.
+     */
+    RelationRunner createRangeRunner(ContinuousPart part) {
+        return new RelationRunner(
+                execution, catalog, position, false, part.findOutputSpan().to());
     }
 
     Execution getExecution() {
@@ -86,8 +93,8 @@ final class RelationRunner {
     /** Returns null if the planner refuses the relation as a continuous query. */
     @Nullable
     ContinuousPart tryPlanContinuous(Relation relation, Selection request) {
-        return tryPlan(() ->
-                new ContinuousPart(execution, planOperators(relation, request, this::getTableTimes), checksNamedSpans));
+        return tryPlan(() -> new ContinuousPart(
+                execution, planOperators(relation, request, this::getTableTimes), checksNamedSpans, maxEnd));
     }
 
     /** Returns what is known about the timestamps of a relation over derived tables. */

@@ -104,7 +104,7 @@ final class SortRunner {
             sortInMemory(runner, List.of(), output);
         } else if (sort.order().getFirst().descending()) {
             part.requireNamedSpans();
-            searchBackward(part.findRowsEnd(), output);
+            searchBackward(runner.createRangeRunner(part), part.findRowsEnd(), output);
         } else if (part.getOutputTimes().getOffsetRange(0) == 0) {
             part.run(rows -> output.accept(sortRows(rows)));
         } else {
@@ -113,7 +113,7 @@ final class SortRunner {
     }
 
     /** Sorts consecutive and growing ranges of the first key, from {@code rowsEnd} backward, so that a limit reads only recent input. */
-    private void searchBackward(long rowsEnd, Consumer<Batch> output) {
+    private void searchBackward(RelationRunner rangeRunner, long rowsEnd, Consumer<Batch> output) {
         List<Expression> remainingRows = List.of();
         for (long duration = Timestamps.SECOND;
                 RowTimes.isUsableDuration(duration)
@@ -128,10 +128,10 @@ final class SortRunner {
             if (part == null || !part.hasRetainedStart()) {
                 break;
             }
-            sortInMemory(runner.skipSpanChecks(), range, output);
+            sortInMemory(rangeRunner, range, output);
             remainingRows = List.of(Expressions.createPredicate(ScalarFunction.LESS, columns.getFirst(), bound));
         }
-        sortInMemory(runner.skipSpanChecks(), remainingRows, output);
+        sortInMemory(rangeRunner, remainingRows, output);
     }
 
     private void sortInMemory(RelationRunner inputRunner, List<Expression> conjuncts, Consumer<Batch> output) {
