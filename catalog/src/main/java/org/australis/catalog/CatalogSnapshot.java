@@ -28,4 +28,7 @@ public interface CatalogSnapshot {
 
     /** Returns a snapshot that has only the entries of {@code kind} with these {@code names}, and keeps no other of that kind in memory. */
     CatalogSnapshot retainEntries(CatalogKind<?> kind, Collection<String> names);
+
+    /** Returns about the heap that this snapshot retains beside the one of {@code baseVersion}: its index, and the entries that have changed since. */
+    long estimateAddedBytes(long baseVersion);
 }

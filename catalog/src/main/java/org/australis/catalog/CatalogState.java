@@ -15,6 +15,9 @@ public final class CatalogState implements CatalogSnapshot {
     /** The state of a node that has no copy. */
     public static final CatalogState EMPTY = new CatalogState(0, 0, new TreeMap<>(), HashChain.EMPTY);
 
+    /** A node of {@link #entriesByKey}, and one of its copy in {@link #statesByOmittedKind}. */
+    private static final long INDEX_BYTES_PER_ENTRY = 80;
+
     private final long version;
     private final long lastDeleteVersion;
     private final NavigableMap<String, CatalogEntry> entriesByKey;
@@ -162,7 +165,17 @@ public final class CatalogState implements CatalogSnapshot {
 
     /** Returns the heap that the entries take now, without softly cached values. A decoded value takes twice its JSON. */
     public long estimateHeapBytes() {
+        return estimateChangedBytes(Long.MIN_VALUE);
+    }
+
+    @Override
+    public long estimateAddedBytes(long baseVersion) {
+        return INDEX_BYTES_PER_ENTRY * entriesByKey.size() + estimateChangedBytes(baseVersion);
+    }
+
+    private long estimateChangedBytes(long baseVersion) {
         return entriesByKey.values().stream()
+                .filter(entry -> entry.getVersion() > baseVersion)
                 .mapToLong(entry -> entry.getSizeBytes() + 2L * entry.getDecodedJsonBytes())
                 .sum();
     }

@@ -32,6 +32,11 @@ record PartialSnapshot(CatalogSnapshot shared, CatalogKind<?> partialKind, Catal
         return new PartialSnapshot(shared.retainEntries(kind, names), partialKind, retained.retainEntries(kind, names));
     }
 
+    @Override
+    public long estimateAddedBytes(long baseVersion) {
+        return shared.estimateAddedBytes(baseVersion) + retained.estimateAddedBytes(baseVersion);
+    }
+
     private CatalogSnapshot selectSource(CatalogKind<?> kind) {
         return kind.equals(partialKind) ? retained : shared;
     }

@@ -103,6 +103,11 @@ public final class HeadFixture implements StageOutput {
         }
 
         @Override
+        public long estimateAddedBytes(long baseVersion) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public long getEntryVersion(CatalogKind<?> kind, String name) {
             return 1;
         }

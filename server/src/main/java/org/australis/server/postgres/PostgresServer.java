@@ -40,6 +40,7 @@ public final class PostgresServer {
     private final Authenticator authenticator;
     private final SecureRandom random = new SecureRandom();
     private final MemoryBudget budget;
+    private final CatalogReservations catalogs;
     private final Semaphore sessionPermits = new Semaphore(MAX_SESSION_COUNT);
     /** The key is the process id and the secret that a cancellation request has. */
     private final Map<Long, PostgresSession> sessionsByKey = new ConcurrentHashMap<>();
@@ -53,6 +54,7 @@ public final class PostgresServer {
                 heap.getHeapBytes() / 8,
                 heap,
                 HeapBudget.Holder.SELECTS);
+        catalogs = new CatalogReservations(budget, heap.getHeapBytes() / 32);
         authenticator = node.endpoint().authenticator();
         authenticator.addRevocationListener(() -> sessionsByKey.values().forEach(this::closeIfRevoked));
     }
@@ -89,7 +91,7 @@ public final class PostgresServer {
                     Principal principal = authenticateClient(receiver, sender);
                     TransactionState transaction = new TransactionState(Settings.checkStartupParameters(parameters));
                     runSession(
-                            new PostgresSession(node, principal, transaction, channel, sender, budget),
+                            new PostgresSession(node, principal, transaction, channel, sender, budget, catalogs),
                             receiver,
                             sender);
                 }

@@ -22,6 +22,7 @@ import org.australis.server.select.PostgresType;
 import org.australis.sql.syntax.SqlText;
 import org.australis.sql.syntax.TokenCursor;
 import org.australis.transport.MemoryBudget;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,7 @@ final class PostgresSession {
     private final Channel channel;
     private final MessageSender sender;
     private final MemoryBudget budget;
+    private final CatalogReservations catalogs;
 
     /** A portal reserves at most this for what its text expands to, so that one of any size fits the budget, but not two. */
     private final long maxPortalBytes;
@@ -57,6 +59,10 @@ final class PostgresSession {
         /** Whether the client is known to decode the rows by their own columns. */
         boolean hasKnownColumns;
 
+        /** The catalog version of a SELECT that has not run. Those that run are limited in number. */
+        @Nullable
+        Long catalogVersion;
+
         OpenPortal(Portal portal, PreparedStatement statement, MemoryBudget.Reservation reservation, long textBytes) {
             this.textBytes = textBytes;
             this.portal = portal;
@@ -71,7 +77,9 @@ final class PostgresSession {
             TransactionState transaction,
             Channel channel,
             MessageSender sender,
-            MemoryBudget budget) {
+            MemoryBudget budget,
+            CatalogReservations catalogs) {
+        this.catalogs = catalogs;
         this.principal = principal;
         this.channel = channel;
         this.sender = sender;
@@ -142,6 +150,14 @@ final class PostgresSession {
         if (open != null) {
             open.portal.close();
             open.reservation.close();
+            releaseCatalog(open);
+        }
+    }
+
+    private void releaseCatalog(OpenPortal open) {
+        if (open.catalogVersion != null) {
+            catalogs.releaseVersion(open.catalogVersion);
+            open.catalogVersion = null;
         }
     }
 
@@ -201,6 +217,7 @@ final class PostgresSession {
                     open.hasKnownColumns = true;
                 }
                 open.portal.execute(sender, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, cancellation);
+                releaseCatalog(open);
                 resizeReservation(open);
             }
             case 'C' -> {
@@ -288,6 +305,10 @@ final class PostgresSession {
                     parseFormats(message.readList(message::readCount), schema == null ? 0 : schema.size());
             OpenPortal open = new OpenPortal(new Portal(command, isBinary), statement, reservation, textBytes);
             resizeReservation(open);
+            if (command instanceof Command.Select select) {
+                catalogs.retainVersion(select.select().snapshot());
+                open.catalogVersion = select.select().snapshot().getVersion();
+            }
             portals.put(name, open);
         } catch (RuntimeException exception) {
             reservation.close();

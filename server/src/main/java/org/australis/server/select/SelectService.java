@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
@@ -43,8 +44,9 @@ public final class SelectService implements AutoCloseable {
     /** The largest statement takes tens of MiB while it is bound. */
     private final Semaphore bindPermits = new Semaphore(1, true);
 
-    /** A checked statement that can be run, on the catalog of the time of its check. */
-    public record PreparedSelect(Schema schema, long byteCount, Supplier<SelectCursor> starter) {
+    /** A checked statement that can be run, on the catalog of the time of its check. {@code snapshot} is that catalog without its reference tables. */
+    public record PreparedSelect(
+            Schema schema, long byteCount, CatalogSnapshot snapshot, Supplier<SelectCursor> starter) {
         public SelectCursor openCursor() {
             return starter.get();
         }
@@ -81,7 +83,11 @@ public final class SelectService implements AutoCloseable {
         }
         StoredData.CatalogRead usedRead = new StoredData.CatalogRead(
                 read.snapshot().retainEntries(ReferenceTableEntry.KIND, query.listDependencies()), read.isConfirmed());
-        return new PreparedSelect(query.getSchema(), query.estimateBytes(), () -> startQuery(query, catalog, usedRead));
+        return new PreparedSelect(
+                query.getSchema(),
+                query.estimateBytes(),
+                catalog.snapshot(),
+                () -> startQuery(query, catalog, usedRead));
     }
 
     /** Returns how many SELECTs are running or waiting for their turn. */
