@@ -19,7 +19,8 @@ Status: open, narrowed. Four causes are fixed, but no rule bounds the count in g
   `ChunkRunner` reports the warm-up of a later stage as output, unlike a head, so the count of staged queries is stricter than docs/simulation.md says. That was left as it is.
   Seed 110 still has 4 in this way. Of the eleven seeds 112 to 117 and 119 to 123, which were not used for the fixes, only 115 exceeds this budget; 114 exceeds `HEAP_GROWTH` by 2%, and 121 `LIVE_WAN` (N842).
   Seed 118 with `SLOW_CPU` has 2 to 4, depending on the schedule: a fused query forks twice within 20 ms.
-- **Test.** `OverloadSimulationTest` with the seeds 1, 101 and 107. `OverloadKnownIssuesTest.coldStartOfLongChainsRepeatsNoSpanAndIsNoStall` runs seed 115 and is expected to fail.
+- **Test.** `OverloadSimulationTest` with the seeds 1, 101 and 107. `OverloadKnownIssuesTest.pauseOfLongChainsRepeatsNoSpan` is expected to fail.
+  The earlier expected failure, seed 115 with `COLD_START`, had come to fail only for N461. Of the seeds 110 to 129 with `COLD_START`, `PAUSE` and `SLOW_CPU` in turn, four compute a span 4 or 5 times: 115, 121, 124 and 125.
 
 ## WAN traffic of seed 2
 

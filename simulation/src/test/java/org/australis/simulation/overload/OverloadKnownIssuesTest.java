@@ -18,9 +18,15 @@ class OverloadKnownIssuesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N460, N461", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "N461", withExceptions = AssertionError.class)
     void coldStartOfLongChainsRepeatsNoSpanAndIsNoStall() {
         assertChecksPass(115, Trigger.COLD_START, Budget.SPAN_COMPUTATIONS, Severity.WRONG_STATUS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N460", withExceptions = AssertionError.class)
+    void pauseOfLongChainsRepeatsNoSpan() {
+        assertChecksPass(115, Trigger.PAUSE, Budget.SPAN_COMPUTATIONS);
     }
 
     /** Throws an {@link AssertionError} only if {@code seed} fails some of {@code expectedFailures} and no other check. */
