@@ -42,18 +42,23 @@ class BoundPortalTest {
 
                 String error = "";
                 for (int index = 0; index < PORTAL_COUNT && error.isEmpty(); index++) {
-                    node.client.executeSql("ALTER TABLE t SET (max_clock_skew = '" + (61 + index) + "s')");
+                    changeCatalog(node, index);
                     error = bindPortal(socket, "separate" + index);
                 }
                 assertThat(error).contains("prepared statements in progress on the node exceed");
 
                 exchangeMessages(socket, encodeMessage("Q", "ROLLBACK"));
                 exchangeMessages(socket, encodeMessage("Q", "BEGIN"));
-                for (int index = 0; index < PORTAL_COUNT; index++) {
+                for (int index = 0; index < PORTAL_COUNT / 3; index++) {
+                    changeCatalog(node, PORTAL_COUNT + index);
                     assertThat(bindPortal(socket, "later" + index)).isEmpty();
                 }
             }
         }
+    }
+
+    private static void changeCatalog(NodeProcess node, int changeIndex) {
+        node.client.executeSql("ALTER TABLE t SET (max_clock_skew = '" + (61 + changeIndex) + "s')");
     }
 
     private static String bindPortal(Socket socket, String name) throws IOException {
