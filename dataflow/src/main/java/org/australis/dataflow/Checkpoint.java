@@ -11,15 +11,16 @@ import org.australis.engine.Pipeline;
  *
  * @param cursor the boundary to which the pipeline has been advanced
  * @param digest the {@link OutputDigest} of all output before {@code cursor}
+ * @param scanErrorCount the expression evaluations that have failed in the stage's scans for that output
  * @param retainedFrom for each output, the start of the log that belongs to this checkpoint
  * @param state empty if the query is dropped or has reached its replacement, so that nothing may be computed after {@code cursor}
  */
-record Checkpoint(long cursor, long digest, List<Long> retainedFrom, ChunkedBytes state) {
+record Checkpoint(long cursor, long digest, long scanErrorCount, List<Long> retainedFrom, ChunkedBytes state) {
     /** Returns a checkpoint without {@link #retainedFrom}. */
-    static Checkpoint encodePipeline(Pipeline pipeline, long cursor, long digest) {
+    static Checkpoint encodePipeline(Pipeline pipeline, long cursor, long digest, long scanErrorCount) {
         WireWriter state = WireWriter.createChunked(0);
         pipeline.writeCheckpoint(state);
-        return new Checkpoint(cursor, digest, List.of(), state.toChunks());
+        return new Checkpoint(cursor, digest, scanErrorCount, List.of(), state.toChunks());
     }
 
     boolean isFinal() {
@@ -27,7 +28,7 @@ record Checkpoint(long cursor, long digest, List<Long> retainedFrom, ChunkedByte
     }
 
     Checkpoint withRetainedFrom(List<Long> newRetainedFrom) {
-        return new Checkpoint(cursor, digest, newRetainedFrom, state);
+        return new Checkpoint(cursor, digest, scanErrorCount, newRetainedFrom, state);
     }
 
     ChunkedBytes encode() {
@@ -36,18 +37,23 @@ record Checkpoint(long cursor, long digest, List<Long> retainedFrom, ChunkedByte
         writer.writeLong(digest);
         writer.writeList(retainedFrom, WireWriter::writeLong);
         writer.writeChunks(state);
+        if (scanErrorCount > 0) {
+            writer.writeVarLong(scanErrorCount);
+        }
         return writer.toChunks();
     }
 
     static Checkpoint read(WireReader reader) {
         Checkpoint header = readHeader(reader);
-        return new Checkpoint(header.cursor, header.digest, header.retainedFrom, reader.readChunks());
+        ChunkedBytes state = reader.readChunks();
+        long scanErrorCount = reader.remaining() > 0 ? reader.readVarLong() : 0;
+        return new Checkpoint(header.cursor, header.digest, scanErrorCount, header.retainedFrom, state);
     }
 
-    /** Reads all but the state, which is empty in the result. */
+    /** Reads all but the state and the count of scan errors, which are empty and 0 in the result. */
     static Checkpoint readHeader(WireReader reader) {
         return new Checkpoint(
-                reader.readLong(), reader.readLong(), reader.readList(WireReader::readLong), ChunkedBytes.EMPTY);
+                reader.readLong(), reader.readLong(), 0, reader.readList(WireReader::readLong), ChunkedBytes.EMPTY);
     }
 
     /** Returns the most that {@link #readHeader} reads: the cursor, the digest, the length of the list and its elements. */

@@ -162,13 +162,14 @@ final class CheckpointWriter {
     }
 
     /** Encodes a fork of a usable {@code state} outside the event loop. The checkpoint retains no output. */
-    CompletableFuture<Checkpoint> encodeState(StableState state, boolean isFinished, long digest) {
+    CompletableFuture<Checkpoint> encodeState(StableState state, boolean isFinished, long digest, long scanErrorCount) {
         long cursor = state.getCursor();
         if (isFinished) {
-            return CompletableFuture.completedFuture(new Checkpoint(cursor, digest, List.of(), ChunkedBytes.EMPTY));
+            return CompletableFuture.completedFuture(
+                    new Checkpoint(cursor, digest, scanErrorCount, List.of(), ChunkedBytes.EMPTY));
         }
         Pipeline fork = state.getPipeline().fork();
-        Supplier<Checkpoint> encoder = () -> Checkpoint.encodePipeline(fork, cursor, digest);
+        Supplier<Checkpoint> encoder = () -> Checkpoint.encodePipeline(fork, cursor, digest, scanErrorCount);
         return state.getStateBytes() > endpoint.capacities().getFragmentQuotaBytes() / 4
                 ? largeStepSlots.runInSlot(endpoint.monotonicNanos(), false, encoder)
                 : endpoint.scheduler().offload(encoder);

@@ -158,7 +158,15 @@ public final class FragmentHost {
     }
 
     public List<ScanErrors> listScanErrors() {
-        return heads.listScanErrors();
+        // All partitions of a stage run the same scans.
+        return replicas.entrySet().stream()
+                .filter(replica -> replica.getKey().partition() == 0)
+                .map(replica -> new ScanErrors(
+                        new ScanErrors.Source(
+                                replica.getKey().queryId(), replica.getKey().stage(), ""),
+                        replica.getValue().getOutput().getScanErrorCount()))
+                .filter(errors -> errors.count() > 0)
+                .toList();
     }
 
     public InputStatistics getInputStatistics() {
@@ -249,7 +257,6 @@ public final class FragmentHost {
         input.applyCatalog(snapshot);
         replay.applyCatalog(snapshot);
         consumerCheckpoints.retainQueries(queryIds);
-        heads.retainQueries(queryIds);
         failures.applyCatalog(queries, assignedFragments);
         frontiers.applyAssignments(assignedFragments);
         for (FragmentId id : List.copyOf(replicas.keySet())) {

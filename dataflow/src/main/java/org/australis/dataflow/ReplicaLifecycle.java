@@ -250,7 +250,7 @@ final class ReplicaLifecycle {
             Checkpoint checkpoint = checkpoints.readCheckpoint();
             loader.replaceProgram();
             transitionTo(ReplicaState.createRecovered(checkpoint, loader.loadState(checkpoint)));
-            output.getDigest().skipTo(checkpoint == null ? 0 : checkpoint.digest());
+            output.restoreTotals(checkpoint);
         } catch (RuntimeException exception) {
             onFailure(exception);
             return false;
@@ -274,7 +274,7 @@ final class ReplicaLifecycle {
         checkpoints.setUnsavedCopy(copiedState.isUsable() ? null : copy);
         checkpoints.waitForUnknownLeases();
         checkpoints.requestCheckpoint();
-        output.getDigest().skipTo(copy.digest());
+        output.restoreTotals(copy);
         if (isFinished) {
             closeRun();
             transitionTo(new Finished(copiedState, state.reason()));

@@ -36,6 +36,7 @@ final class ReplicaOutput {
     private final MissingInput absence;
     private List<MissingInput> stalledOn = List.of();
     private long stableOriginNanos = OriginTimeline.NO_ORIGIN;
+    private long scanErrorCount;
 
     ReplicaOutput(
             Endpoint endpoint, FrontierCommitter committer, DeployedQuery query, ReplicaStore.Recovered recovered) {
@@ -44,8 +45,8 @@ final class ReplicaOutput {
         boolean isLastStage = id.isInLastStage(entry);
         absence = query.describeFragment(MissingInput.Cause.ABSENT, id.stage(), id.partition());
         feeds = recovered.store().getOutputs();
-        digest = new OutputDigest(
-                recovered.checkpoint() == null ? 0 : recovered.checkpoint().digest());
+        digest = new OutputDigest(0);
+        restoreTotals(recovered.checkpoint());
         DeliveredFrontier delivered = committer.recordStart(id, isLastStage);
         isFirstRun = delivered == null;
         finality = new FrontierFinality(
@@ -152,6 +153,21 @@ final class ReplicaOutput {
 
     OutputDigest getDigest() {
         return digest;
+    }
+
+    long getScanErrorCount() {
+        return scanErrorCount;
+    }
+
+    /** As {@link StageOutput#addScanErrors}. */
+    void addScanErrors(long errorCount) {
+        scanErrorCount += errorCount;
+    }
+
+    /** Continues the digest and the count of scan errors from {@code checkpoint}, or from the start for null. */
+    void restoreTotals(@Nullable Checkpoint checkpoint) {
+        digest.skipTo(checkpoint == null ? 0 : checkpoint.digest());
+        scanErrorCount = checkpoint == null ? 0 : checkpoint.scanErrorCount();
     }
 
     /** As {@link StageOutput#publishStable}. */

@@ -126,6 +126,7 @@ final class ReplicaStore {
                         new Checkpoint(
                                 end,
                                 0,
+                                0,
                                 outputs.stream().map(Feed::getRetainedFrom).toList(),
                                 ChunkedBytes.EMPTY))
                 .thenRun(() -> savedOutputEnd = end);

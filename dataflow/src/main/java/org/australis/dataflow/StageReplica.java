@@ -331,6 +331,11 @@ final class StageReplica implements MemoryGuard.Replica {
         }
 
         @Override
+        public void addScanErrors(long errorCount) {
+            output.addScanErrors(errorCount);
+        }
+
+        @Override
         public void pushTentative(int partition, Segment segment, long originNanos) {
             costMeter.recordOutput(originNanos, endpoint.monotonicNanos());
             output.getGate(partition).pushTentative(segment, originNanos);

@@ -106,7 +106,7 @@ final class StateCapturer {
             return saved;
         }
         StableState empty = loader.createIndependentState();
-        return Checkpoint.encodePipeline(empty.getPipeline(), empty.getCursor(), 0);
+        return Checkpoint.encodePipeline(empty.getPipeline(), empty.getCursor(), 0, 0);
     }
 
     private Checkpoint retainAllOutput(Checkpoint state) {
@@ -146,7 +146,8 @@ final class StateCapturer {
                 checkpoints.encodeState(
                         lifecycle.getState().stableState(),
                         isFinished(),
-                        output.getDigest().getValue()),
+                        output.getDigest().getValue(),
+                        output.getScanErrorCount()),
                 state -> lifecycle.runGuardedTask(() -> consumer.accept(isClosed() ? null : state)),
                 error -> {
                     consumer.accept(null);

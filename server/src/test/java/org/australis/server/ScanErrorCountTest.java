@@ -12,12 +12,10 @@ import org.australis.protocol.admin.ClusterStatus.QueryStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class ScanErrorCountTest {
     @Test
-    @ExpectedToFail(value = "U27", withExceptions = AssertionError.class)
     void countSurvivesARestart(@TempDir Path path) {
         try (TestCluster cluster = new TestCluster(path, 1)) {
             cluster.getClient()

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.SnapshotFile;
 import org.australis.core.time.Timestamps;
 import org.australis.testkit.SimulatedProcess;
@@ -48,7 +48,7 @@ class DigestTest {
                 .filter(file -> file.startsWith(directory) && file.endsWith("/checkpoint"))
                 .findFirst()
                 .orElseThrow();
-        SnapshotFile file = new SnapshotFile(node.getEnvironment().storage(), path, new FileFormat("ACKP", 2));
+        SnapshotFile file = new SnapshotFile(node.getEnvironment().storage(), path, FileFormats.REPLICA_CHECKPOINT);
         byte[] checkpoint = Objects.requireNonNull(file.read());
         checkpoint[Long.BYTES] ^= 1;
         CompletableFuture<Boolean> written = new CompletableFuture<>();

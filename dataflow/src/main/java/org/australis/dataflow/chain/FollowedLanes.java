@@ -331,10 +331,14 @@ final class FollowedLanes {
             lane.lastOutput = new PendingOutput(
                     step.lane(), output.bucket().from(), output.bucket().to());
             pendingOutputs.add(lane.lastOutput);
-            boolean countsScanErrors = context.fragment().equals(PlanFragment.FIRST)
-                    && output.bucket().to() == step.to();
+            int stage = context.fragment().stage();
+            boolean countsScanErrors =
+                    stage < step.scanErrorCounts().size() && output.bucket().to() == step.to();
             replica.addPendingOutput(
-                    output, lane.lastOutput, countsScanErrors ? step.scanErrorCount() : 0, chunk.errorCount());
+                    output,
+                    lane.lastOutput,
+                    countsScanErrors ? step.scanErrorCounts().get(stage) : 0,
+                    chunk.errorCount());
         }
     }
 

@@ -146,7 +146,7 @@ final class LaneCodec {
                 writer.writeBoolean(step.isWarmUp());
                 writer.writeLong(step.originNanos());
                 labels.write(writer, Objects.requireNonNullElse(step.newLabel(), Label.STABLE));
-                writer.writeVarLong(step.scanErrorCount());
+                writer.writeList(step.scanErrorCounts(), WireWriter::writeVarLong);
                 writer.writeList(step.rows(), (_, rows) -> {
                     rows.consumer().write(writer);
                     writer.writeVarLong(rows.port());
@@ -192,7 +192,7 @@ final class LaneCodec {
                 isWarmUp,
                 originNanos == OriginTimeline.NO_ORIGIN ? originNanos : session.toLocalNanos(originNanos),
                 label.isStable() ? null : label,
-                reader.readVarLong(),
+                reader.readList(WireReader::readVarLong),
                 reader.readList(_ -> new LaneEvent.Rows(
                         PlanFragment.read(reader), reader.readVarInt(), reader.readVarInt(), Segment.read(reader))));
     }

@@ -22,6 +22,7 @@ public sealed interface LaneEvent {
      * @param isWarmUp whether the last stage discards the output
      * @param originNanos on the local clock, or {@link OriginTimeline#NO_ORIGIN}
      * @param newLabel null while the lane keeps its label
+     * @param scanErrorCounts the failed expression evaluations of the scans, by the stage that reads them; empty if there are none
      */
     record Step(
             int lane,
@@ -29,11 +30,11 @@ public sealed interface LaneEvent {
             boolean isWarmUp,
             long originNanos,
             @Nullable Label newLabel,
-            long scanErrorCount,
+            List<Long> scanErrorCounts,
             List<Rows> rows)
             implements LaneEvent {
         Step withRows(List<Rows> newRows) {
-            return new Step(lane, to, isWarmUp, originNanos, newLabel, scanErrorCount, newRows);
+            return new Step(lane, to, isWarmUp, originNanos, newLabel, scanErrorCounts, newRows);
         }
     }
 

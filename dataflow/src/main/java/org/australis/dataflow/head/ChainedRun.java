@@ -95,9 +95,8 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
             PlanFragment fragment,
             FragmentProgram stage,
             StableState state,
-            StageOutput output,
-            ScanErrorCounter scanErrors) {
-        super(context, query, fragment, stage, state, output, scanErrors);
+            StageOutput output) {
+        super(context, query, fragment, stage, state, output);
         producers = new ProducerFeeds(
                 chains.getEndpoint(), query, fragment.stage(), fragment.partition(), state.getCursor(), this);
         member = chains.createMember(query, fragment, stage, this);

@@ -54,8 +54,7 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
             PlanFragment fragment,
             FragmentProgram stage,
             StableState state,
-            StageOutput output,
-            ScanErrorCounter scanErrors) {
+            StageOutput output) {
         this.context = context;
         this.query = query;
         this.fragment = fragment;
@@ -73,7 +72,7 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
                 context.ticker()::requestTick,
                 this);
         driver = new LaneDriver(
-                context, union, program, OutputGrid.find(query.getEntry().plan()), state, output, scanErrors);
+                context, union, program, OutputGrid.find(query.getEntry().plan()), state, output);
         states = driver.getStates();
         lanes = states.getLanes();
         tickListener = this::runTick;

@@ -34,7 +34,6 @@ final class LaneDriver implements StepExecutor.Listener {
     private final Clock clock;
     private final SUnion union;
     private final StageOutput output;
-    private final ScanErrorCounter scanErrors;
     private final StepExecutor executor;
     private final LaneStates states;
     private final LaneSet lanes;
@@ -54,19 +53,17 @@ final class LaneDriver implements StepExecutor.Listener {
             HeadProgram program,
             TimeGrid outputGrid,
             StableState state,
-            StageOutput output,
-            ScanErrorCounter scanErrors) {
+            StageOutput output) {
         this.context = context;
         this.union = union;
         this.output = output;
-        this.scanErrors = scanErrors;
         clock = context.environment().clock();
 
         executor = new StepExecutor(context, this);
         states = new LaneStates(union, program, state, context.resources().memory(), executor, clock.monotonicNanos());
         lanes = states.getLanes();
         policy = new StepPolicy(context.environment(), lanes, union.getDeadlines(), outputGrid, program.runsStage());
-        confirmer = new OutputConfirmer(context.environment().timeouts(), states, union, output, scanErrors);
+        confirmer = new OutputConfirmer(context.environment().timeouts(), states, union, output);
     }
 
     LaneStates getStates() {
@@ -427,7 +424,7 @@ final class LaneDriver implements StepExecutor.Listener {
         newestOutputOriginNanos = Math.max(newestOutputOriginNanos, originNanos);
         if (isStable(state.getLane())) {
             state.setErrorCount(state.getErrorCount() + errors.stageErrorCount());
-            scanErrors.recordErrors(bucket.bucket().to(), errors.scanErrorCount());
+            output.addScanErrors(errors.scanErrorCount());
             output.publishStable(bucket, originNanos);
         } else {
             confirmer.recordTentativeOutput(state.getLane().getNumber(), state, bucket, errors);

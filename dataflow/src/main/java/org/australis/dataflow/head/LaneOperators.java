@@ -169,6 +169,14 @@ final class LaneOperators {
         return stage.measurePipeline(measure);
     }
 
+    long[] getScanErrorCounts() {
+        long[] counts = new long[scans.size()];
+        for (int port = 0; port < counts.length; port++) {
+            counts[port] = scans.get(port).measurePipeline(Pipeline::getErrorCount);
+        }
+        return counts;
+    }
+
     long measureScans(ToLongFunction<Pipeline> measure) {
         long total = 0;
         for (BufferedPipeline scan : scans) {

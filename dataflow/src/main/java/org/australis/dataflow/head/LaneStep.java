@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -146,7 +147,7 @@ final class LaneStep {
     }
 
     private Optional<Chunk> computeChunk(LaneOperators operators, long from, boolean allowsLargeOutput) {
-        long scanErrorCount = operators.measureScans(Pipeline::getErrorCount);
+        long[] scanErrorCounts = operators.getScanErrorCounts();
         long stageErrorCount = operators.measureStage(Pipeline::getErrorCount);
         return Optional.ofNullable(
                         slice == null
@@ -160,7 +161,13 @@ final class LaneStep {
                                         new Bucket(from, chunk.boundary(), chunk.rows(), label),
                                         operators.getProgram().getStage()),
                         new ErrorCounts(
-                                operators.measureScans(Pipeline::getErrorCount) - scanErrorCount,
+                                subtractCounts(operators.getScanErrorCounts(), scanErrorCounts),
                                 operators.measureStage(Pipeline::getErrorCount) - stageErrorCount)));
+    }
+
+    private static List<Long> subtractCounts(long[] counts, long[] previousCounts) {
+        Long[] differences = new Long[counts.length];
+        Arrays.setAll(differences, port -> counts[port] - previousCounts[port]);
+        return List.of(differences);
     }
 }

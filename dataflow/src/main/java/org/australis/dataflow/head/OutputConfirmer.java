@@ -20,7 +20,6 @@ final class OutputConfirmer {
     private final LaneStates states;
     private final SUnion input;
     private final StageOutput output;
-    private final ScanErrorCounter scanErrors;
     private final ConfirmableOutput confirmable;
 
     private final long sampleIntervalNanos;
@@ -31,13 +30,11 @@ final class OutputConfirmer {
     private long settledFrontier = Timestamps.BEGINNING;
     private long nextSampleNanos = Long.MIN_VALUE;
 
-    OutputConfirmer(
-            Timeouts timeouts, LaneStates states, SUnion input, StageOutput output, ScanErrorCounter scanErrors) {
+    OutputConfirmer(Timeouts timeouts, LaneStates states, SUnion input, StageOutput output) {
         sampleIntervalNanos = timeouts.failureTimeoutNanos();
         this.states = states;
         this.input = input;
         this.output = output;
-        this.scanErrors = scanErrors;
         confirmable = new ConfirmableOutput(
                 states.getStableState().getProgram().getStage().stepRowCount());
     }
@@ -136,7 +133,7 @@ final class OutputConfirmer {
             }
             states.getStableState()
                     .setErrorCount(stable.getErrorCount() + entry.errors().stageErrorCount());
-            scanErrors.recordErrors(entry.to(), entry.errors().scanErrorCount());
+            output.addScanErrors(entry.errors().scanErrorCount());
         }
         return true;
     }

@@ -1,6 +1,7 @@
 package org.australis.dataflow.head;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,8 +90,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
                 program,
                 OutputGrid.find(graph.plan()),
                 new LaneState(new Lane(program.getMaxLookback(), rootTime, outputFrom), root, 0),
-                replica.output,
-                new ScanErrorCounter());
+                replica.output);
         lanes = driver.getStates().getLanes();
         if (isSuccessor) {
             lanes.beginCatchUp();
@@ -260,7 +260,7 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
                 labeledSpan == null,
                 originNanos,
                 label.equals(lane.label) ? null : label,
-                errors.scanErrorCount(),
+                countScanErrorsByStage(state.getProgram(), errors),
                 rows));
         // The labels of an empty successor do not name the input that it has left out as too old to matter.
         if (labeledSpan != null && (hasStableRoot || !isSuccessor)) {
@@ -268,6 +268,20 @@ final class ScanLanes implements LaneHooks, LocalReplica.TreeDriver {
         }
         lane.label = label;
         outputFrontier = Math.max(outputFrontier, span.to());
+    }
+
+    /** Each stage counts the errors of its own scans, whether it confirms this step or computes the span again. */
+    private List<Long> countScanErrorsByStage(HeadProgram program, ErrorCounts errors) {
+        if (errors.scanErrorCount() == 0) {
+            return List.of();
+        }
+        long[] counts = new long[graph.plan().stages().size()];
+        for (int port = 0; port < program.getScans().size(); port++) {
+            int stage = graph.findConsumer(
+                    new QueryPlan.StageInput(true, program.getScans().get(port).index()));
+            counts[stage] += errors.scanErrorCounts().get(port);
+        }
+        return Arrays.stream(counts).boxed().toList();
     }
 
     private void confirmOutput() {

@@ -21,6 +21,9 @@ public interface StageOutput {
     /** Logs and delivers the stable lane's next bucket. A part that the log already has is skipped. */
     void publishStable(EncodedBucket bucket, long originNanos);
 
+    /** Counts the failed expression evaluations of the stage's own scans, for output that becomes stable in the same task. */
+    void addScanErrors(long errorCount);
+
     /** Delivers a tentative segment, without storing it. */
     void pushTentative(int partition, Segment segment, long originNanos);
 

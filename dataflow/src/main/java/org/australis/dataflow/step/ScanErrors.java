@@ -3,7 +3,7 @@ package org.australis.dataflow.step;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** The expression evaluations that have failed in one scan on one ingest member, since that node started. */
+/** The expression evaluations that have failed in the scans of one stage, according to one of its replicas. */
 public record ScanErrors(Source source, long count) {
     /** One scan of a query over the streams of one region. */
     public record Source(long queryId, int scan, String region) {}

@@ -146,13 +146,7 @@ public final class HeadFixture implements StageOutput {
         SUnion union = new SUnion(
                 context.input(), query, List.of(0), DEADLINE_NANOS, context.ticker()::requestTick, new LaneHooks() {});
         driver = new LaneDriver(
-                context,
-                union,
-                program,
-                TimeGrid.FINEST,
-                new RestoredState(program.getStage(), null, cursor),
-                this,
-                new ScanErrorCounter());
+                context, union, program, TimeGrid.FINEST, new RestoredState(program.getStage(), null, cursor), this);
         context.ticker().addListener(driver::updateLanes);
     }
 
@@ -258,6 +252,9 @@ public final class HeadFixture implements StageOutput {
         assertThat(bucket.bucket().from()).isEqualTo(feed.getStableFrontier());
         feed.accept(bucket.segments().getFirst());
     }
+
+    @Override
+    public void addScanErrors(long errorCount) {}
 
     @Override
     public void pushTentative(int partition, Segment segment, long originNanos) {

@@ -131,7 +131,7 @@ public record ClusterStatus(
      * @param stableFrontier the end of the contiguous stable record, over all versions
      * @param recordReachable whether the replicas that determine {@code stableFrontier} have answered. Otherwise it is a lower bound.
      * @param recordFailure why the record does not continue, or empty. A drop does not clear it.
-     * @param scanErrorCount expression evaluations that failed in its scans, since their nodes started
+     * @param scanErrorCount expression evaluations that failed in its scans, for the stable output
      * @param planProblem why its stored plan is outdated, or empty
      */
     public record QueryStatus(
