@@ -245,15 +245,19 @@ final class HeaderReader {
 
     /** Returns {@code line}, together with the rest of its open quoted field if that yields a field per name. */
     private TextRecord readFirstRecord(TextRecord line, LineReader lines) throws IOException {
-        for (Delimiter delimiter : delimiters) {
-            if (delimiter.hasOpenQuote(line.text())) {
-                TextRecord record = lines.tryReadQuotedLines(line, text -> hasAllFields(selectDelimiter(text), text));
-                return Objects.requireNonNullElse(record, line);
-            } else if (hasAllFields(delimiter, line.text())) {
-                break;
-            }
+        if (delimiters.stream().noneMatch(delimiter -> delimiter.hasOpenQuote(line.text()))) {
+            return line;
         }
-        return line;
+        // The spaces in a timestamp and a text may yield the fields by chance. That is tested only if it needs no wait.
+        boolean isClosedInBuffer =
+                lines.listBufferedLines().stream().anyMatch(next -> Delimiter.hasOddQuoteCount(next.text()));
+        if (delimiters.stream()
+                .filter(delimiter -> !isClosedInBuffer || !delimiter.equals(Delimiter.WHITESPACE))
+                .anyMatch(delimiter -> hasAllFields(delimiter, line.text()))) {
+            return line;
+        }
+        return Objects.requireNonNullElse(
+                lines.tryReadQuotedLines(line, text -> hasAllFields(selectDelimiter(text), text)), line);
     }
 
     private boolean hasAllFields(Delimiter delimiter, String text) {

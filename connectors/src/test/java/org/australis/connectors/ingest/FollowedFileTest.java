@@ -224,6 +224,21 @@ class FollowedFileTest {
         assertThat(readValue()).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"\t", ";", " "})
+    void aFirstRowDoesNotWaitForAQuoteThatIsOpenUnderAnotherDelimiter(String delimiter) throws Exception {
+        closeFile();
+        Files.writeString(path, String.join(delimiter, "2027-01-01", "2", "a,\"b\n"));
+        file = new FollowedFile(path, false, _ -> {});
+        state = file.createInitialState();
+        reader = new InputReader(
+                TABLE,
+                InputLayout.fromOptions(TABLE, Map.of("columns", "ts,n,_")),
+                List.of(file.openInput(state)),
+                _ -> StreamAssigner.createEmpty(TABLE));
+        assertThat(readValue()).isEqualTo(2);
+    }
+
     @Test
     void aLineIsReadOnceItIsComplete() throws Exception {
         appendText(path, "2027-01-01,2\n2027-01-01,-");
