@@ -108,6 +108,8 @@ The two timeouts were seeds 9049 and 9127, in which each restart of the broker t
 | With the fixes of U2 to N2825 | 120, from 50000, 50100 and 51000 | None |
 | With N2827 | 131, from 52000, 52048, 52100 and 52140 | [N2867](bugs/N2867-early-rows-after-a-break.md), and two of [N2868](bugs/N2868-gap-rows-in-two-files.md) |
 | With N2868 | 82, from 53000, 53040, 53080, 53200 and 53240 | An agent of seed 53244 ended with SIGHUP. In seed 53206, the TLS sender's 16 MiB took 6 s on overloaded cores, so its queued rows were late or never sent; whether the agent or the sender was slow is not established. |
+| With N3042 to N3044 | 30: 53206, 53244, 4 from 54000 and 24 from 54008 | None, so the two earlier failures stay without a diagnosis. |
+| With N3220 to N3223 | The 5 even ones from 54032 | None |
 
 No series of 200 has run on the code after N2985. The first runs of the incidents found [N2600](bugs/N2600-intact-partition-contradicts-record.md).
 
