@@ -338,7 +338,10 @@ public final class QuerySubscription {
         public void onSegment(Segment segment, List<Span> changedSpans, long originNanos) {
             Objects.requireNonNull(sequencer).recordSegment(segment, changedSpans, originNanos);
             stallDetector.recordSegment(
-                    segment, originNanos, Objects.requireNonNull(query).maxDelayNanos());
+                    segment,
+                    !changedSpans.isEmpty(),
+                    originNanos,
+                    Objects.requireNonNull(query).maxDelayNanos());
             if (statusTracker.isStalled()) {
                 updateStall();
             }

@@ -39,6 +39,9 @@ final class StallDetector {
 
     private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
 
+    /** The newest origin of a segment that has changed the output. Input that a source sends again has a new origin too. */
+    private long changeOriginNanos = OriginTimeline.NO_ORIGIN;
+
     private long inputOriginNanos = OriginTimeline.NO_ORIGIN;
 
     private long outputEnd = Timestamps.BEGINNING;
@@ -68,11 +71,15 @@ final class StallDetector {
         startNanos = clock.monotonicNanos();
         lastIdleNanos = Math.max(lastIdleNanos, Math.min(outputEndOriginNanos, deliveredOriginNanos));
         newestOriginNanos = OriginTimeline.NO_ORIGIN;
+        changeOriginNanos = OriginTimeline.NO_ORIGIN;
         outputEndOriginNanos = OriginTimeline.NO_ORIGIN;
         outputEnd = Timestamps.BEGINNING;
     }
 
-    void recordSegment(Segment segment, long originNanos, long maxDelayNanos) {
+    void recordSegment(Segment segment, boolean hasChangedOutput, long originNanos, long maxDelayNanos) {
+        if (hasChangedOutput || segment.isStable() || changeOriginNanos == OriginTimeline.NO_ORIGIN) {
+            changeOriginNanos = Math.max(changeOriginNanos, originNanos);
+        }
         newestOriginNanos = Math.max(newestOriginNanos, originNanos);
         if (segment.to() > outputEnd) {
             outputEnd = segment.to();
@@ -116,7 +123,9 @@ final class StallDetector {
         List<MissingInput> report = Objects.requireNonNullElse(receiver.findReportedStall(absenceSupplier), stallCause);
         if (!report.isEmpty()) {
             // A replica that is silent or starting may deliver before any row is late.
-            boolean isInputOverdue = isOverdue && (inputOriginNanos < overdueNanos || receiver.hasResponsiveReplica());
+            boolean isInputOverdue = receiver.hasResponsiveReplica()
+                    ? isOverdue || (hasOrigin && changeOriginNanos < overdueNanos)
+                    : isOverdue && inputOriginNanos < overdueNanos;
             stallCause = isInputOverdue || receiver.areAllStalledOnSources() || (!hasOrigin && !stallCause.isEmpty())
                     ? report
                     : List.of();

@@ -62,7 +62,7 @@ class StallDetectorTest {
                 new FeedReceiver.Listener() {
                     @Override
                     public void onSegment(Segment segment, List<Span> changedSpans, long originNanos) {
-                        detector.recordSegment(segment, originNanos, MAX_DELAY_NANOS);
+                        detector.recordSegment(segment, !changedSpans.isEmpty(), originNanos, MAX_DELAY_NANOS);
                     }
 
                     @Override
@@ -94,6 +94,21 @@ class StallDetectorTest {
                 .containsExactly(absence);
     }
 
+    @Test
+    void repeatedOutputWithANewOriginDoesNotPostponeAStall() {
+        Segment segment = Segment.create(0, 1, Batch.EMPTY, new Label(List.of(absence), List.of(), 0));
+        network.world.runFor(5 * Timestamps.SECOND);
+        broadcaster.pushSegment(segment, replica.monotonicNanos());
+        network.world.runFor(2 * Timestamps.SECOND);
+
+        broadcaster.pushSegment(segment, replica.monotonicNanos());
+        broadcaster.setStalledOn(List.of(absence));
+        network.world.runFor(3 * Timestamps.SECOND / 2);
+
+        assertThat(detector.updateStallCause(receiver, MAX_DELAY_NANOS, () -> absence))
+                .containsExactly(absence);
+    }
+
     /** The output is 2 s old when it is published, and the link carries about half of it. */
     @Test
     void saturatedLinkIsNoStall() {
@@ -113,7 +128,7 @@ class StallDetectorTest {
     @Test
     void announcementOfDeliveredInputDoesNotPostponeAStall() {
         detector.recordSegment(
-                Segment.create(0, 1, Batch.EMPTY, Label.STABLE), subscriber.monotonicNanos(), MAX_DELAY_NANOS);
+                Segment.create(0, 1, Batch.EMPTY, Label.STABLE), true, subscriber.monotonicNanos(), MAX_DELAY_NANOS);
         long inputOriginNanos = replica.monotonicNanos() + Timestamps.SECOND / 10;
         network.world.runFor(2 * Timestamps.SECOND);
 
@@ -135,7 +150,7 @@ class StallDetectorTest {
         world.runFor(40 * Timestamps.SECOND);
 
         detector.recordSegment(
-                Segment.create(40, 41, Batch.EMPTY, Label.STABLE), clock.monotonicNanos(), MAX_DELAY_NANOS);
+                Segment.create(40, 41, Batch.EMPTY, Label.STABLE), true, clock.monotonicNanos(), MAX_DELAY_NANOS);
         assertThat(detector.checkBehind(false, true, true, MAX_DELAY_NANOS)).isTrue();
 
         detector.recordDeliveredOrigin(clock.monotonicNanos());
