@@ -15,8 +15,10 @@ Status: fixed for every seed that shows it
 | 98102115, 98103015, 98104348 | a600b865 | Not `stalled` at one sample, 20 to 100 ms after a restart | The check |
 
 **No timeout before the first output.** The source died just before the query's start, and a slow node delayed the replicas' report by 1 s. The subscriber's own timeout counted only from the origin of
-output. It now also counts from the newest input that the replicas have announced, which they do continuously until their first output. That requires that the subscription would get their next segment:
+output. It now also counts from the newest input that the replicas have announced. That requires that the subscription would get their next segment:
 one that begins later gets neither output nor announcements from a healthy query.
+The replicas must also report a backlog. A first version lacked that condition, and gave a false `stalled` in 3 of 450 seeds: before a query's start, an earlier stage can have output that the later one does not read,
+and then announces nothing (`queryThatAwaitsItsStartIsNotStalled`).
 The test is `WrongStatusSimulationTest.queryWithoutReachableInputIsStalledDuringOverlappingFaults`.
 
 **Resent input.** The silent source lost a connection, and sent its uncommitted spans again, with a new origin. A restarted replica repeated their output, which restarted the timeout although it reported a stall.

@@ -117,8 +117,11 @@ final class StallDetector {
                     ? clock.monotonicNanos()
                     : lastBacklogNanos;
         }
-        // Before the first output, the replicas announce all new input.
-        boolean canTimeOut = hasOrigin || (inputOriginNanos != OriginTimeline.NO_ORIGIN && receiver.isAtLiveFrontier());
+        // Before its first output, a replica that is behind announces new input. One that awaits its start may not.
+        boolean canTimeOut = hasOrigin
+                || (inputOriginNanos != OriginTimeline.NO_ORIGIN
+                        && receiver.isProducerBehind()
+                        && receiver.isAtLiveFrontier());
         boolean wasStalled = !stallCause.isEmpty();
         List<MissingInput> report = Objects.requireNonNullElse(receiver.findReportedStall(absenceSupplier), stallCause);
         if (!report.isEmpty()) {

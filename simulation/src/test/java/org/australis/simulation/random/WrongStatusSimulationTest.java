@@ -53,6 +53,13 @@ class WrongStatusSimulationTest {
         verifySeed(98100036, Severity.WRONG_STATUS);
     }
 
+    /** The first stage of a temporal join has output before the second one starts, so it announces no input. */
+    @ParameterizedTest
+    @ValueSource(longs = {99191269, 99191348})
+    void queryThatAwaitsItsStartIsNotStalled(long seed) {
+        verifySeed(seed, Severity.WRONG_STATUS);
+    }
+
     /** A source or a node restarts, and its input arrives before the next sample. */
     @ParameterizedTest
     @ValueSource(longs = {98102115, 98103015, 98104348})
