@@ -244,6 +244,21 @@ class KafkaLossTest extends SingleNodeFixture {
         assertClockIsSuspended("unobserved", 0);
     }
 
+    /** The stream's boundary is days old, which would suspend the clock for 120 s. */
+    @Test
+    void aNewGroupDoesNotWaitForTheAgeOfABoundaryThatFilesHaveSet() throws Exception {
+        String name = "after_files";
+        createTableAndTopic(name, 1);
+        runCommand("ingest", name, writeFile("1,1,1")).assertSuccess();
+        sendValues(name, formatJson(2, 1));
+        long startNanos = System.nanoTime();
+        try (CommandProcess agent =
+                startCommand(createCommand(name, "--max-lag=1s", "--all-streams", "--from=boundary"))) {
+            agent.waitForOutput("acknowledged 1");
+        }
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofMinutes(2));
+    }
+
     /** Only the stream's boundary shows since when no agent has run. */
     @Test
     void aGroupThatHasLostItsOffsetsWaitsForTheProducers() throws Exception {

@@ -238,7 +238,7 @@ final class IngestRun implements AutoCloseable {
                     spool.listStreams(acquirer.getStreams());
                     cutter.listCursors().stream()
                             .filter(cursor -> !cursor.isClosed() && !cursor.resumePoint.isUnused())
-                            .forEach(cursor -> feed.recordStreamBoundary(cursor.resumePoint.boundary()));
+                            .forEach(cursor -> reportStreamBoundary(feed, cursor.resumePoint));
                     sentStreamCount = acquirer.getStreams().size();
                     sentBoundary = Timestamps.BEGINNING;
                     recoveredRowsEnd = Math.max(recoveredRowsEnd, heldRows.getRecoveredRowsEnd());
@@ -249,6 +249,14 @@ final class IngestRun implements AutoCloseable {
             heldRows.replaceRemainingRows();
         }
         sendRowsBefore(options.finalBoundary(), feed);
+    }
+
+    /** This machine knows the input of a boundary only if it has set that boundary. */
+    private static void reportStreamBoundary(RowFeed feed, ResumePoint point) {
+        StreamHistory history = point.history();
+        feed.recordStreamBoundary(
+                point.boundary(),
+                history.boundary() < point.boundary() ? null : Objects.requireNonNullElse(history.inputId(), ""));
     }
 
     /** A paced replay would keep later commands waiting for its whole length. */

@@ -76,8 +76,8 @@ public interface RowFeed extends AutoCloseable {
         return null;
     }
 
-    /** Tells the feed that earlier input has left one of its streams at {@code boundary}. */
-    default void recordStreamBoundary(long boundary) {}
+    /** Tells the feed that earlier input has left one of its streams at {@code boundary}. {@code inputId} is empty if that input had no id, and null if it is unknown. */
+    default void recordStreamBoundary(long boundary, @Nullable String inputId) {}
 
     /** Called before rows or a boundary are sent. A feed stores what a later run needs to notice that its source has lost them. */
     default void storeReadPosition() {}

@@ -284,8 +284,9 @@ final class KafkaFeed implements RowFeed {
     }
 
     @Override
-    public void recordStreamBoundary(long time) {
-        if (needsStreamBoundary && input.boundaries().maxLagNanos() != null) {
+    public void recordStreamBoundary(long time, @Nullable String inputId) {
+        boolean mayBeOfTopic = inputId == null || inputId.startsWith(topicId + "-");
+        if (needsStreamBoundary && mayBeOfTopic && input.boundaries().maxLagNanos() != null) {
             long clockBoundary = input.boundaries().computeClockBoundary();
             outages.recordOutage(clockBoundary - Math.clamp(time, 0, clockBoundary), System.nanoTime());
         }
@@ -403,7 +404,9 @@ final class KafkaFeed implements RowFeed {
                             converters.apply(partition.partition()),
                             endOffset,
                             chunks,
-                            () -> outages.recordBacklogRow(System.nanoTime())));
+                            time -> outages.recordBacklogRow(
+                                    Timestamps.subtract(Timestamps.fromInstant(Instant.now()), time),
+                                    System.nanoTime())));
         });
     }
 

@@ -26,27 +26,34 @@ final class OutageTracker {
     private boolean hasFailure;
 
     private long suspensionEndNanos;
-    /** No backlog extends the suspension beyond this time, since a producer may exceed the lag permanently. */
-    private long suspensionLimitNanos;
+    /** The end of the last outage, or the start. */
+    private long outageEndNanos;
 
     OutageTracker(long maxLagNanos, long nowNanos) {
         this.maxLagNanos = maxLagNanos;
         answerNanos = nowNanos;
         requestEndNanos = nowNanos;
         suspensionEndNanos = nowNanos + maxLagNanos;
-        suspensionLimitNanos = suspensionEndNanos + MAX_RECONNECT_NANOS;
+        outageEndNanos = nowNanos;
     }
 
     /** Records that an outage of up to {@code durationNanos} may have ended at {@code nowNanos}. */
     synchronized void recordOutage(long durationNanos, long nowNanos) {
         // An exponential backoff is at most as long as the outage.
         extendSuspension(Math.min(durationNanos, MAX_RECONNECT_NANOS) + maxLagNanos, nowNanos);
-        suspensionLimitNanos = nowNanos + MAX_RECONNECT_NANOS + maxLagNanos;
+        outageEndNanos = nowNanos;
     }
 
-    /** Records the arrival of a row that only the suspension has kept from being late. The rest of its backlog may follow. */
-    synchronized void recordBacklogRow(long nowNanos) {
-        extendSuspension(Math.min(MAX_BACKLOG_PAUSE_NANOS + maxLagNanos, suspensionLimitNanos - nowNanos), nowNanos);
+    /**
+     * Records the arrival of a row that only the suspension has kept from being late. If it precedes the end of the outage, its producer
+     * also has the rows since then to deliver, which takes at most as long again at twice its live rate.
+     */
+    synchronized void recordBacklogRow(long ageNanos, long nowNanos) {
+        long elapsedNanos = nowNanos - outageEndNanos;
+        if (ageNanos > elapsedNanos) {
+            long durationNanos = Math.min(elapsedNanos + MAX_BACKLOG_PAUSE_NANOS, MAX_RECONNECT_NANOS - elapsedNanos);
+            extendSuspension(durationNanos + maxLagNanos, nowNanos);
+        }
     }
 
     /** Records one of the requests between two calls of {@link #recordAnswer}, whose round trips may add up to more than the timeout. */

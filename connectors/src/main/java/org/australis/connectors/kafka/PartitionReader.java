@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -58,7 +59,7 @@ final class PartitionReader {
     /** The boundaries that the clock would have set without its current suspension, from the last one whose offset is reached. */
     private final Deque<ClockBoundary> suspendedBoundaries = new ArrayDeque<>();
 
-    private final Runnable backlogListener;
+    private final LongConsumer backlogListener;
 
     /** The records of a partition before {@code nextOffset}, after which a clock boundary may hold. */
     record PendingChunk(
@@ -76,13 +77,13 @@ final class PartitionReader {
         }
     }
 
-    /** Records from {@code endOffset} on are not read. {@code backlogListener} runs, in any thread, after a row that a suspended boundary would have rejected. */
+    /** Records from {@code endOffset} on are not read. {@code backlogListener} gets, in any thread, the earliest time of the rows that a suspended boundary would have rejected. */
     PartitionReader(
             PartitionCursor cursor,
             MessageConverter converter,
             long endOffset,
             Queue<PendingChunk> chunks,
-            Runnable backlogListener) {
+            LongConsumer backlogListener) {
         this.backlogListener = backlogListener;
         this.cursor = cursor;
         this.converter = converter;
@@ -290,10 +291,11 @@ final class PartitionReader {
         long toTime = reached.time();
         return conversion.thenApply(chunk -> {
             Batch rows = chunk.getRows();
-            if (!rows.isEmpty()
-                    && Arrays.stream(rows.times(), 0, rows.rowCount())
-                            .anyMatch(time -> fromTime <= time && time < toTime)) {
-                backlogListener.run();
+            if (!rows.isEmpty()) {
+                Arrays.stream(rows.times(), 0, rows.rowCount())
+                        .filter(time -> fromTime <= time && time < toTime)
+                        .min()
+                        .ifPresent(backlogListener);
             }
             return chunk;
         });

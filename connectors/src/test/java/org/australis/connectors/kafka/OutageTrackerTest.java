@@ -68,15 +68,25 @@ class OutageTrackerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"50, 56", "1000, 135"})
+    @CsvSource({"50, 96", "1000, 135"})
     void aBacklogExtendsTheSuspensionUpToTheDeliveryTimeout(long lastRowSecond, long expectedSecond) {
         long second = 10;
         for (; !tracker.recordAnswer(second * Timestamps.SECOND); second++) {
             if (second <= lastRowSecond) {
-                tracker.recordBacklogRow(second * Timestamps.SECOND);
+                tracker.recordBacklogRow(second * Timestamps.SECOND, second * Timestamps.SECOND);
             }
         }
         assertThat(second).isEqualTo(expectedSecond);
+    }
+
+    /** The outage ends at second 10, and each second brings a row that is 7 s old. */
+    @Test
+    void rowsThatAlwaysExceedTheLagDoNotProlongTheSuspension() {
+        long second = 10;
+        for (; !tracker.recordAnswer(second * Timestamps.SECOND); second++) {
+            tracker.recordBacklogRow(7 * Timestamps.SECOND, second * Timestamps.SECOND);
+        }
+        assertThat(second).isEqualTo(10 + 2 * 6 + 1 + 5);
     }
 
     /** Until it reconnects, such a producer looks like one without rows. */

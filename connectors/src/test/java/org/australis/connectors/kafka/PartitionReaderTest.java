@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -90,7 +91,7 @@ class PartitionReaderTest {
         cursor.advanceBoundary(10 * Timestamps.SECOND, "an earlier run");
         Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
         AtomicInteger backlogCount = new AtomicInteger();
-        PartitionReader reader = createReader(cursor, chunks, backlogCount::incrementAndGet);
+        PartitionReader reader = createReader(cursor, chunks, _ -> backlogCount.incrementAndGet());
         reader.addSuspendedBoundary(5 * BACKLOG_OFFSET_STEP, 500 * Timestamps.SECOND);
         for (int index = 0; index < 40; index++) {
             reader.beginScanIfNeeded();
@@ -296,11 +297,11 @@ class PartitionReaderTest {
     }
 
     private static PartitionReader createReader(PartitionCursor cursor, Queue<PartitionReader.PendingChunk> chunks) {
-        return createReader(cursor, chunks, () -> {});
+        return createReader(cursor, chunks, _ -> {});
     }
 
     private static PartitionReader createReader(
-            PartitionCursor cursor, Queue<PartitionReader.PendingChunk> chunks, Runnable backlogListener) {
+            PartitionCursor cursor, Queue<PartitionReader.PendingChunk> chunks, LongConsumer backlogListener) {
         return new PartitionReader(
                 cursor,
                 MessageConverter.createFactory("t", TABLE, LAYOUT, StreamAssigner.createEmpty(TABLE))
