@@ -51,7 +51,7 @@ final class OutputRepairer {
     private final LostRecordHandler lostRecordHandler;
     private final Supplier<LostRecordHandler.StoredRecord> recordDescriber;
     private final Map<Source, SpanSet> refusedSpans = new HashMap<>();
-    private List<Long> repairIds = List.of();
+    private Map<Long, Span> spansByRepairId = Map.of();
     private @Nullable Fetch fetch;
     private int attemptCount;
     private int scrubCount;
@@ -84,6 +84,10 @@ final class OutputRepairer {
             }
         } else if (now >= nextAttemptNanos) {
             nextAttemptNanos = now + 2 * endpoint.timeouts().retryIntervalNanos();
+            if (listRepairs().size() > 1) {
+                // The number of a record's repairs is limited, so further ones must not wait for the scrub.
+                deleteCopiedRepairs();
+            }
             startFetch();
         }
     }
@@ -91,6 +95,10 @@ final class OutputRepairer {
     /** Verifies the next few blocks of one output, and deletes the repairs that have been copied. */
     void scrubOutput() {
         outputs.get(Math.floorMod(scrubCount++, outputs.size())).scrubNextBlocks();
+        deleteCopiedRepairs();
+    }
+
+    private void deleteCopiedRepairs() {
         Feed feed = outputs.getFirst();
         for (QueryEntry repair : listRepairs()) {
             if (!repair.continuesFailedVersion()
@@ -186,13 +194,24 @@ final class OutputRepairer {
         }
     }
 
-    /** A repair is deleted when a replica has copied it, and that replica's refusal is then outdated. */
+    /** A repair is deleted when a replica has copied it, and that replica's refusal of its span is then outdated. */
     private void expireRefusals() {
-        List<Long> currentIds = isRecord() ? query.listTransitiveRepairIds() : List.of();
-        if (!currentIds.containsAll(repairIds)) {
-            refusedSpans.clear();
+        Map<Long, Span> currentSpans = new HashMap<>();
+        if (isRecord()) {
+            query.listTransitiveRepairIds()
+                    .forEach(repairId -> currentSpans.put(repairId, new Span(Timestamps.BEGINNING, Timestamps.END)));
+            listRepairs()
+                    .forEach(repair -> currentSpans.put(
+                            repair.id(),
+                            new Span(repair.span().from(), repair.span().to())));
         }
-        repairIds = currentIds;
+        spansByRepairId.forEach((repairId, span) -> {
+            if (!currentSpans.containsKey(repairId)) {
+                refusedSpans.keySet().removeIf(source -> source.queryId() == repairId);
+                refusedSpans.values().forEach(spans -> spans.remove(span.from(), span.to()));
+            }
+        });
+        spansByRepairId = currentSpans;
     }
 
     private List<Candidate> listRepairCandidates(Span damage) {

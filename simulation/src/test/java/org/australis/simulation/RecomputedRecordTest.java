@@ -21,6 +21,7 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.LostRecordHandler;
 import org.australis.node.admin.RecordRecomputer;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
@@ -211,6 +212,27 @@ class RecomputedRecordTest {
         eraseRecordNodes();
 
         assertThat(readRecordToItsEnd().formatStableValues()).isEqualTo(expectedValues);
+    }
+
+    /** Unresolved damage keeps a backup from using a replica. */
+    @Test
+    void manyPartialRepairsWaitNeitherForTheScrubNorForOtherGaps() {
+        dropQueryBesideSecondStream(
+                true,
+                false,
+                IntStream.range(0, 15)
+                        .mapToObj(index -> new ScriptedCluster.Reading(4L * index, 0))
+                        .toArray(ScriptedCluster.Reading[]::new));
+        delayDeletionOfRepairs();
+        eraseRecordNodes();
+
+        script.world.runFor(40 * SECOND);
+
+        assertThat(listRepairs()).hasSizeLessThan(2);
+        assertThat(script.listFragments("q")).isNotEmpty().noneMatch(ClusterStatus.FragmentStatus::hasUnresolvedDamage);
+        RecordReader reader = script.subscribe("q", 58 * SECOND);
+        script.world.runUntil(() -> !reader.getFailure().isEmpty(), 10 * SECOND);
+        assertThat(reader.getStableRows()).hasSize(1);
     }
 
     /** Both histories leave the same catalog and input, and have delivered different rows. */
