@@ -186,8 +186,9 @@ class BackupAttemptTest {
 
     /** With a parallelism of 2, the last stage reads only the first, whose empty replicas have trimmed nothing. */
     @ParameterizedTest
-    @CsvSource({"1, -0-0/output-0", "2, -1-0/output-0"})
-    void queryThatHasLostItsStateDoesNotReplaceItsBackup(int parallelism, String recordDirectory) throws Exception {
+    @CsvSource({"1, -0-0/output-0, false", "2, -1-0/output-0, false", "1, -0-0/output-0, true"})
+    void queryThatHasLostItsStateDoesNotReplaceItsBackup(int parallelism, String recordDirectory, boolean isDropped)
+            throws Exception {
         ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 1);
         Path dataDirectory = clusterDirectory.getDataDirectory("n0");
         try (TestCluster cluster = new TestCluster(clusterDirectory)) {
@@ -206,6 +207,11 @@ class BackupAttemptTest {
         try (TestCluster cluster = new TestCluster(clusterDirectory)) {
             TestCluster.waitUntil(() ->
                     cluster.getClient().executeSql("SHOW QUERIES").toString().contains("lost its state"));
+            if (isDropped) {
+                cluster.getClient().executeSql("DROP QUERY q");
+                TestCluster.waitUntil(() -> cluster.getClient().getStatus("q").queries().getFirst().fragments().stream()
+                        .allMatch(FragmentStatus::finished));
+            }
 
             assertThatThrownBy(() -> takeBackup(cluster, _ -> {}, Duration.ofSeconds(5)))
                     .hasMessageContainingAll(recordDirectory, "use another directory");

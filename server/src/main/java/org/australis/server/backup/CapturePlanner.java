@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.placement.PlacedFragment;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
@@ -105,10 +104,8 @@ final class CapturePlanner {
                 || fragment.listProducers().stream()
                         .map(CapturePlanner::createFragmentId)
                         .anyMatch(outputLimits::containsKey)) {
-            RecordEndEntry recordEnd = RecordEndEntry.find(catalog, fragment.query());
-            outputLimits.put(
-                    createFragmentId(fragment),
-                    Math.min(fragment.query().span().to(), recordEnd == null ? Timestamps.END : recordEnd.end()));
+            // The stored end of a dropped record may be that of replicas which had lost their output.
+            outputLimits.put(createFragmentId(fragment), fragment.query().span().to());
         }
         return selected.node();
     }
