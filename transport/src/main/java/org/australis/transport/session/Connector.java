@@ -101,9 +101,7 @@ final class Connector {
         if (relayName != null && !relayName.equals(lastRelayName)) {
             lastRelayName = relayName;
         } else {
-            relayName = isPathDown(now)
-                    ? messenger.getRelaySelector().pollRelay(nodeName, dialer.leadsToSecondRelay(), now)
-                    : null;
+            relayName = isPathDown(now) ? messenger.getRelaySelector().pollRelay(nodeName, now) : null;
         }
         if (relayName == null
                 && refusedSinceTime != NEVER
@@ -273,7 +271,7 @@ final class Connector {
                 searchAttempt = null;
             }
             if (kind != Path.Kind.STANDBY_RELAYED) {
-                messenger.getRelaySelector().recordSuccess(nodeName, dialer.leadsToSecondRelay(), relayName, getTime());
+                messenger.getRelaySelector().recordSuccess(nodeName, relayName);
             }
             path = dialer.addConnection(connection, kind, followsOutage);
         }

@@ -2,12 +2,9 @@ package org.australis.transport.session;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -24,34 +21,9 @@ final class RelaySelector {
     private static final int PROBES_PER_DOUBLING = 3;
     private static final int MAX_DOUBLING_COUNT = 3;
 
-    /** Probes one node of each region per round, and no node again before the others of its region. */
-    private static final class Search {
-        final Set<String> targetNames = new HashSet<>();
-        final Set<String> probedRegions = new HashSet<>();
-        final Set<String> probedNodes = new HashSet<>();
-        boolean hasCompletedRound;
-        int probeCount;
-        long lastProbeTime;
-        long nextProbeTime;
-
-        /** Other nodes of the region may be reachable throughout, so only a success that ends this search restarts its rotation. */
-        void recordSuccess(String targetName, boolean isIdle) {
-            probeCount = 0;
-            nextProbeTime = 0;
-            if (isIdle || targetNames.contains(targetName)) {
-                targetNames.clear();
-                probedRegions.clear();
-                probedNodes.clear();
-                hasCompletedRound = false;
-            }
-        }
-    }
-
     private static final class Route {
-        final Search targetSearch = new Search();
-
-        /** Finds the first relay to a second one in this region. It runs only during a probe of another search, so it cannot share that schedule. */
-        final Search secondRelaySearch = new Search();
+        int probeCount;
+        long nextProbeTime;
 
         @Nullable
         String workingRelay;
@@ -66,7 +38,7 @@ final class RelaySelector {
     private final Map<String, String> regionsByNode = new HashMap<>();
     private final Map<String, List<String>> nodesByRegion = new TreeMap<>();
     private final Map<String, Route> routesByRegion = new HashMap<>();
-    private final Map<String, Search> searchesByRefusingNode = new HashMap<>();
+    private final Map<String, Route> routesByRefusingNode = new HashMap<>();
 
     RelaySelector(
             String localName,
@@ -99,12 +71,10 @@ final class RelaySelector {
 
     /** Returns the next relay to try, or null if no probe of the target's region is due. */
     @Nullable
-    String pollRelay(String targetName, boolean isSecondRelay, long now) {
+    String pollRelay(String targetName, long now) {
         Route route = getRoute(targetName);
-        Search search = isSecondRelay ? route.secondRelaySearch : route.targetSearch;
-        search.targetNames.add(targetName);
         // The random skip keeps the first dialer of each tick from taking every probe.
-        return now < search.nextProbeTime || random.nextBoolean() ? null : startProbe(search, targetName, now);
+        return now < route.nextProbeTime || random.nextBoolean() ? null : startProbe(route, targetName, now);
     }
 
     /**
@@ -116,53 +86,29 @@ final class RelaySelector {
         if (regionsByNode.containsKey(localName)) {
             return null;
         }
-        Search search = searchesByRefusingNode.computeIfAbsent(targetName, _ -> new Search());
-        return now < search.nextProbeTime ? null : startProbe(search, targetName, now);
+        Route route = routesByRefusingNode.computeIfAbsent(targetName, _ -> new Route());
+        return now < route.nextProbeTime ? null : startProbe(route, targetName, now);
     }
 
-    private @Nullable String startProbe(Search search, String targetName, long now) {
-        int doublingCount = Math.min(search.probeCount++ / PROBES_PER_DOUBLING, MAX_DOUBLING_COUNT);
-        search.lastProbeTime = now;
-        search.nextProbeTime = now + (minProbeIntervalNanos << doublingCount);
-        List<String> candidates = listCandidates(search, targetName);
-        if (candidates.isEmpty()) {
-            return null;
-        }
-        String relayName = candidates.stream()
-                .filter(name -> !search.probedRegions.contains(regionsByNode.get(name)))
-                .findFirst()
-                .orElse(null);
-        if (relayName == null) {
-            search.hasCompletedRound = true;
-            search.probedRegions.clear();
-            relayName = candidates.getFirst();
-        }
-        String region = Objects.requireNonNull(regionsByNode.get(relayName));
-        search.probedRegions.add(region);
-        if (!search.probedNodes.add(relayName)) {
-            Objects.requireNonNull(nodesByRegion.get(region)).forEach(search.probedNodes::remove);
-            search.probedNodes.add(relayName);
-        }
-        return relayName;
+    private @Nullable String startProbe(Route route, String targetName, long now) {
+        int doublingCount = Math.min(route.probeCount / PROBES_PER_DOUBLING, MAX_DOUBLING_COUNT);
+        route.nextProbeTime = now + (minProbeIntervalNanos << doublingCount);
+        List<String> candidates = listCandidates(targetName);
+        return candidates.isEmpty() ? null : candidates.get(route.probeCount++ % candidates.size());
     }
 
     /** Returns whether the latest probe for the target followed a failed one through each region. */
     boolean hasProbedAllRegions(String targetName) {
-        return getRoute(targetName).targetSearch.hasCompletedRound;
+        return getRoute(targetName).probeCount > listCandidates(targetName).size();
     }
 
     /** Records that the target was reached through {@code relayName}, or directly if that is null. */
-    void recordSuccess(String targetName, boolean isSecondRelay, @Nullable String relayName, long now) {
+    void recordSuccess(String targetName, @Nullable String relayName) {
         Route route = getRoute(targetName);
-        searchesByRefusingNode.remove(targetName);
+        routesByRefusingNode.remove(targetName);
         route.workingRelay = relayName;
-        if (isSecondRelay) {
-            route.secondRelaySearch.recordSuccess(targetName, false);
-        } else {
-            long maxProbeIntervalNanos = minProbeIntervalNanos << MAX_DOUBLING_COUNT;
-            route.targetSearch.recordSuccess(
-                    targetName, now - route.targetSearch.lastProbeTime > 2 * maxProbeIntervalNanos);
-        }
+        route.probeCount = 0;
+        route.nextProbeTime = 0;
     }
 
     private Route getRoute(String targetName) {
@@ -173,7 +119,7 @@ final class RelaySelector {
      * Lists one node per region: responsive ones in third regions, then other third regions, then those with a node that this process
      * fails to reach, then the two ends.
      */
-    private List<String> listCandidates(Search search, String targetName) {
+    private List<String> listCandidates(String targetName) {
         String targetRegion = regionsByNode.get(targetName);
         List<String> responsiveNodes = new ArrayList<>();
         List<String> otherNodes = new ArrayList<>();
@@ -186,14 +132,9 @@ final class RelaySelector {
             if (eligible.isEmpty()) {
                 return;
             }
-            List<String> remaining = search.probedNodes.containsAll(eligible)
-                    ? eligible
-                    : eligible.stream()
-                            .filter(name -> !search.probedNodes.contains(name))
-                            .toList();
             Optional<String> responsive =
-                    remaining.stream().filter(directlyResponsive).findFirst();
-            String candidate = responsive.orElseGet(() -> remaining.get(random.nextInt(remaining.size())));
+                    eligible.stream().filter(directlyResponsive).findFirst();
+            String candidate = responsive.orElseGet(() -> eligible.get(random.nextInt(eligible.size())));
             if (region.equals(localRegion) || region.equals(targetRegion)) {
                 endRegionNodes.add(candidate);
             } else if (responsive.isPresent()) {
