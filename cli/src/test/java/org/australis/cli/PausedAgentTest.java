@@ -16,6 +16,7 @@ import java.util.concurrent.FutureTask;
 import org.australis.core.time.Timestamps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(90)
 class PausedAgentTest extends SingleNodeFixture {
@@ -41,6 +42,33 @@ class PausedAgentTest extends SingleNodeFixture {
                         "subscribe", "distant_rows", "--stable-only", "--format=csv", "--until", time.plusMillis(1));
                 assertThat(result.assertSuccess().output().lines().skip(1))
                         .containsExactlyInAnyOrder("1,11,0", "1,11,1", "1,11,2", "1,11,3");
+            }
+        }
+    }
+
+    /** The batches before the row have only a header, and their handshakes take 4.5 s in total. */
+    @Test
+    @ExpectedToFail(value = "N3227", withExceptions = AssertionError.class)
+    void theClockWaitsForABacklogThatBeginsWithEmptyBatches() throws Exception {
+        createTable("sparse", 1);
+        try (TlsSender sender = new TlsSender(directory.resolve("sparse-authority"))) {
+            List<String> arguments = new ArrayList<>(List.of("ingest", "sparse", "--stream=1", "--max-lag=1s"));
+            arguments.addAll(sender.listArguments());
+            arguments.add("--on-error=skip");
+            try (CommandProcess agent = startCommand(arguments.toArray())) {
+                agent.waitForOutput("boundary 2");
+                agent.sendSignal("STOP");
+                Instant time = Instant.ofEpochMilli(System.currentTimeMillis());
+                for (int index = 0; index < 15; index++) {
+                    sender.delayNextConnection(Duration.ofMillis(300));
+                    sender.writeLines(List.of("ts,id,n"));
+                }
+                sender.writeLines(List.of("ts,id,n", time + ",1,10"));
+                Thread.sleep(Duration.ofSeconds(4));
+                agent.sendSignal("CONT");
+                CommandResult result = runCommand(
+                        "subscribe", "sparse_rows", "--stable-only", "--format=csv", "--until", time.plusMillis(1));
+                assertThat(result.assertSuccess().output().lines().skip(1)).containsExactly("1,11,10");
             }
         }
     }

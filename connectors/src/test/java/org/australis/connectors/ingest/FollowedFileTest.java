@@ -240,6 +240,26 @@ class FollowedFileTest {
     }
 
     @Test
+    @ExpectedToFail(value = "N3224", withExceptions = AssertionError.class)
+    void aFirstRowWithAnUnclosedQuoteDoesNotBlockLaterRows() throws Exception {
+        closeFile();
+        Files.writeString(path, "2027-01-01,1,\"a\n2027-01-01,2,b\n");
+        file = new FollowedFile(path, false, _ -> {});
+        state = file.createInitialState();
+        reader = new InputReader(
+                TABLE,
+                InputLayout.fromOptions(TABLE, Map.of("columns", "ts,n,_")),
+                List.of(file.openInput(state)),
+                _ -> StreamAssigner.createEmpty(TABLE));
+        int rowCount = 0;
+        for (int pollCount = 0; pollCount < 20 && rowCount == 0; pollCount++) {
+            RowChunk chunk = reader.pollChunk(100_000_000L);
+            rowCount = chunk == null ? 0 : chunk.getRows().rowCount();
+        }
+        assertThat(rowCount).isEqualTo(1);
+    }
+
+    @Test
     void aLineIsReadOnceItIsComplete() throws Exception {
         appendText(path, "2027-01-01,2\n2027-01-01,-");
         assertThat(readValue()).isEqualTo(2);
