@@ -357,7 +357,7 @@ Testers who did not write them, all models, compared each changed test with its 
 | The random replay of `PartitionReaderTest` | The same assertion. **Restored:** `everyRowOfALongBacklogIsAcknowledgedOnceInSpiteOfCrashesInEitherPass` crashes in the second read too. |
 | The expected failures of N2364 and N2981 | Each has the case that remains. The former case of N2364 is a normal test, which also counts the records. |
 | N259's expected failure is replaced by `UncommittedRestartTest.repeatedInputGivesTentativeRowsWithoutAPrimary` | The former required an admission without a primary, which is unsafe. The latter checks the rows, with one stream and without a split. |
-| `RestoredEarlyLogTest.restoredMemberRepairsTheReplacedChunksOfTheOthers` has lost its case `OTHER_ROWS` | **Changed by the fix's author.** It required that the chunk with more rows wins, which is wrong when that is the replaced one, and the files do not tell. `onlyTheEntryOnWhichRestoredMembersDisagreeIsAnError` requires an error for that entry, and all other rows. |
+| `RestoredEarlyLogTest.restoredMemberRepairsTheReplacedChunksOfTheOthers` has lost its case `OTHER_ROWS` | **Weaker, and accepted** by a tester, a model: an automatic repair became an error. It required that the chunk with more rows wins, which is wrong when that is the replaced one, and the files do not tell. `onlyTheEntryOnWhichRestoredMembersDisagreeIsAnError` requires an error for that entry, and all other rows. |
 | U7's expected failure moved from `ChunkVersionTest` to `RestoredEarlyLogTest` | The hard case remains an expected failure. |
 
 ### The checks that 322e186d had weakened or lacked
@@ -382,4 +382,4 @@ Testers who did not write them, all models, compared each changed test with its 
 
 | Change | Reason | Review |
 |---|---|---|
-| `Stall` counts the input of a restarted process from the first sample after its start, instead of the second | It required `stalled` at a moment when new input had arrived ([N992](bugs/N992-wrong-state-in-overlapping-faults.md)). The process must run, reach the subscriber and be active at the next sample. No bound changed. | Not yet reviewed |
+| `Stall` counts the input of a restarted process from the first sample after its start, instead of the second | It required `stalled` at a moment when new input had arrived ([N992](bugs/N992-wrong-state-in-overlapping-faults.md)). The process must run, reach the subscriber and be active at the next sample. No bound changed. | **Weaker by one sample, and accepted** by a tester, a model. It also covers a paused node or silent source whose link has just healed, for at most one tick. |

@@ -22,8 +22,11 @@ Status: open, narrowed
 **One cause on heads.** A replica reported itself absent while any step of its foremost lane outlasted `max_delay`, including a replay step whose thread of low priority only waited for a core.
 Such steps no longer count. Seed 3 at 150% had the wrong status before that change and not after it, but its schedule changed too.
 
-**Why the remainder has no fix.** Seed 115 was traced at a600b865. The subscriber's last news arrives at 21.9 s, it says `stalled` at 24.9 s, and output resumes at 29.7 s. No replica reports a stall.
+**Why the present messages do not suffice.** Seed 115 was traced at a600b865. The subscriber's last news arrives at 21.9 s, it says `stalled` at 24.9 s, and output resumes at 29.7 s. No replica reports a stall.
 The announcement of the input of 18.1 s leaves the head at 19.9 s, and reaches the subscriber from one of its replicas at 31.5 s. At 24.9 s, the head itself has announced only the input of 20.0 s.
 
 Take a second run, in which all sources are cut off at 21.8 s. Promise 5 requires `stalled` within `max_delay`, by 24.9 s. No stage has seen input of that time by then, so the subscriber gets the same messages in both runs,
-also with a direct session to the head. Any rule that avoids the false `stalled` in the first run therefore misses the bound in the second. Only spare CPU time removes the case.
+also with a direct session to the head. Any rule that avoids the false `stalled` in the first run therefore misses the bound in the second.
+
+A tester, a model, found that this is no proof for other messages. The ingest members have later input only in the first run, so a subscriber that asked them could tell the runs apart.
+And the docs permit `correcting` while a replica reports newer input, which a direct session to the head would give in both runs. Neither was built.

@@ -1,6 +1,6 @@
 # U7: A whole chunk of replaced entries from 8c515bd9 or earlier is not always detected
 
-Status: open, narrowed. It is fixed if the committed entries are on a holder that answers. No fix is possible otherwise.
+Status: open, narrowed. No fix is possible if no holder that answers has the committed entries; a tester, a model, has checked that proof. Otherwise it is fixed, but for the limit of the span rule below.
 
 Known from the journal, and reproduced on a log. It takes a file-by-file copy of a node of such a release, made across a failover that replaced more than a chunk of uncommitted entries.
 
@@ -39,6 +39,7 @@ in A, a trimmed segment without rows has covered that span, and backlog has foll
 That is never retracted, so the returning copy loses, and logs an error.
 
 **Limit of the span rule.** A replaced chunk can have more spans than the true one if those are in entries that its holder has trimmed or lost. It then wins. The failover must have moved them over a chunk boundary and kept all other spans.
+That case has no test. Treating it as disputed would give an error, but need an operator for copies that are repaired today; that was not tried.
 
 ## Two defects of the first fix
 
