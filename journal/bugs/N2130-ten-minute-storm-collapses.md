@@ -35,3 +35,13 @@ The short runs did not alternate, and the earlier ones waited longer for their h
 
 With `--query-regions r01,r07`, three short storms at c65bcb69 had 8, 0 and 0 late rows, 10, 0 and 0 inexact ones, and corrections of 20 to 26 s. At 0589e9ef, seed 83647 had none, and 23.0 s.
 Two other runs exceeded a timeout of 260 s on a contended host, and left no output. So a fault of the product is not ruled out for them.
+
+## Is the run at a600b865 a regression?
+
+Alternating runs of `bench skywatch --scenario storm --fault-duration 90s --retention 2m --seed 559301`, on 300 nodes and a machine that ran nothing else. All passed the gate. They show no regression,
+but their backlog is a seventh of that of the long storm.
+
+| Commit | Late rows | Inexact rows | Worst latency, s | Correction, s | Wait for the host, s |
+|---|---|---|---|---|---|
+| 5215d498 | 340; 36; 84 | 18; 0; 8 | 2.8; 3.7; 2.9 | 26.3; 31.5; 19.0 | 52; 4; 3 |
+| 23706e00, with the runtime of a600b865 | 16; 148; 4 | 8; 0; 0 | 3.3; 4.2; 2.7 | 33.7; 27.0; 21.6 | 20; 3; 3 |
