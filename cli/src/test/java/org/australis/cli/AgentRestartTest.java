@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An agent continues after rotations, backfills, other agents and changes of a stream's state. */
@@ -90,6 +92,41 @@ class AgentRestartTest extends SingleNodeFixture {
             assertThat(agent.waitForOutput("already committed|acknowledged 2").group())
                     .isEqualTo("already committed");
         }
+    }
+
+    /** With a marker at 2 s, the first run has compared the first row. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theUncomparedRowsOfAKilledRunGoToTheRejectedFile(boolean hasComparedRow) throws Exception {
+        String table = "uncompared_" + hasComparedRow;
+        createTable(table, 1);
+        runCommand("ingest", table, writeFile("1,1,10", "3,1,30")).assertSuccess();
+        Path file = writeFile("1,1,10");
+        appendText(file, (hasComparedRow ? "#end " + formatTime(2) + "\n" : "") + formatTime(3) + ",1,31\n");
+        try (CommandProcess agent = startCommand("ingest", table, file, "--follow", "--marker=#end")) {
+            agent.waitForOutput("rows read 2" + (hasComparedRow ? ".*acknowledged 1" : ""));
+        }
+        appendText(file, formatTime(5) + ",1,50\n#end " + formatTime(8) + "\n");
+        try (CommandProcess _ = startCommand("ingest", table, file, "--follow", "--marker=#end")) {
+            assertThat(readRecordUntil(table, 7)).isEqualTo("1,11,10 1,11,30 1,11,50");
+        }
+        assertThat(directory.resolve("spool/" + table + ".rejected.jsonl"))
+                .content()
+                .hasLineCount(hasComparedRow ? 1 : 2)
+                .containsPattern("\"n\": ?31");
+    }
+
+    @Test
+    void theUncomparedRowsOfAPipeWithAFatalBadRowGoToTheRejectedFile() throws Exception {
+        createTable("uncompared_pipe", 1);
+        runCommand("ingest", "uncompared_pipe", writeFile("1,1,10", "3,1,30")).assertSuccess();
+        runWithInput(formatRows("1,1,11", "3,1,x"), "ingest", "uncompared_pipe", "--marker=#end")
+                .assertFailure("'x'");
+        runCommand("ingest", "uncompared_pipe", writeFile("5,1,50"), "--close").assertSuccess();
+        assertThat(directory.resolve("spool/uncompared_pipe.rejected.jsonl"))
+                .content()
+                .hasLineCount(1)
+                .containsPattern("\"n\": ?11");
     }
 
     private static CommandResult repeatOverlappingFile(String table) throws Exception {

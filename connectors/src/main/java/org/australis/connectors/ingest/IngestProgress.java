@@ -39,6 +39,7 @@ final class IngestProgress implements AutoCloseable {
     private final AbandonedRowFile rejectedRows;
     private final AbandonedRowFile abandonedRows;
     private final Function<String, AbandonedRowFile> rowFiles;
+    private final Object recoveryOrigin = new Object();
 
     private volatile @Nullable AbandonedRowFile gapRows;
 
@@ -107,6 +108,15 @@ final class IngestProgress implements AutoCloseable {
     /** Stores rows that leave a spool without being committed. */
     void storeRejectedRows(Batch rows, String cause) {
         retryWrite(() -> rejectedRows.appendRows(rows, cause, this));
+    }
+
+    /** Stores held rows of an ended run whose span, before {@code spanEnd}, is committed. The input may repeat them, which adds no line. */
+    void storeRecoveredRows(Batch rows, long spanEnd) {
+        if (!rows.isEmpty()) {
+            rejectedRows.extendOverlap(spanEnd);
+            retryWrite(() -> rejectedRows.appendRows(
+                    rows, "another source has committed the span of recovered rows", recoveryOrigin));
+        }
     }
 
     /** With a spool, it repeats {@code write} until it succeeds, since an exit would interrupt a pipe or a socket. */

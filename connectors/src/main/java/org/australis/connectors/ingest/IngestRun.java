@@ -279,7 +279,7 @@ final class IngestRun implements AutoCloseable {
             cutter.listCursors().forEach(StreamCursor::detectGap);
         }
         spool.listStreams(acquirer.getStreams());
-        if (!rows.isEmpty() && continuity.followsGap()) {
+        if (!rows.isEmpty() && (spool.getCursor() != null || continuity.followsGap())) {
             spool.listStartBoundaries(cutter.listCursors(), heldRows.ownRows.getNextTime());
         }
         if (!rejections.isEmpty()) {

@@ -49,10 +49,7 @@ final class RecoveredSpool {
     /** Returns those of a stream's held {@code rows} that are in no segment or file. The runs of this machine have passed it to {@code sentBoundary}. */
     Batch selectUnsentRows(String stream, Batch rows, long sentBoundary) {
         long segmentsEnd = source.getRecovery().boundaries().getOrDefault(stream, Timestamps.BEGINNING);
-        // Once a comparison has begun, its outcome decides, and a file that contradicts the record is read again.
-        boolean isCompared = cursor != null && cursor.overlap() != null;
-        long startBoundary =
-                isCompared ? Timestamps.BEGINNING : startBoundaries.getOrDefault(stream, Timestamps.BEGINNING);
+        long startBoundary = startBoundaries.getOrDefault(stream, Timestamps.BEGINNING);
         long[] times = rows.times();
         return SegmentCutter.selectRows(
                 rows,
@@ -68,15 +65,16 @@ final class RecoveredSpool {
         return rows;
     }
 
-    /** Returns the end of the last segment of each stream. One that only repeats a span may still be refused, so it does not name the input. */
+    /** Returns the end of the last segment of each stream. After a gap, one that only repeats a span may still be refused, so it does not name the input. */
     Map<String, StreamHistory> listHistories() {
+        Map<String, Long> repeatedEnds = cursor == null || cursor.followsGap() ? startBoundaries : Map.of();
         return source.getRecovery().boundaries().entrySet().stream()
                 .collect(Collectors.toMap(
                         Map.Entry::getKey,
                         entry -> new StreamHistory(
                                 entry.getValue(),
                                 List.of(),
-                                entry.getValue() > startBoundaries.getOrDefault(entry.getKey(), Timestamps.BEGINNING)
+                                entry.getValue() > repeatedEnds.getOrDefault(entry.getKey(), Timestamps.BEGINNING)
                                         ? inputState.inputId()
                                         : null)));
     }

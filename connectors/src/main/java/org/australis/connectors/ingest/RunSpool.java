@@ -78,8 +78,8 @@ final class RunSpool implements AutoCloseable {
     }
 
     /**
-     * Call it before a row from {@code earliestTime} on is held after a gap. One before the boundary of its stream may be late instead of
-     * repeated, so a later run must not take it for one that a step has passed.
+     * Call it before a row from {@code earliestTime} on is held. One before the boundary of its stream may be late, or differ from
+     * the record, so a later run must not take it for one that a step has passed.
      */
     void listStartBoundaries(Collection<StreamCursor> cursors, long earliestTime) {
         RunDirectory target = directory;

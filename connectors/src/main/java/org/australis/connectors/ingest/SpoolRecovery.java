@@ -204,8 +204,7 @@ final class SpoolRecovery implements AutoCloseable {
                 progress.storeAbandonedRows(rows.slice(span.from(), span.to()));
             }
             for (Span span : point.abandonedSpans().findGaps(Timestamps.BEGINNING, point.boundary())) {
-                progress.storeRejectedRows(
-                        rows.slice(span.from(), span.to()), "another source has committed the span of recovered rows");
+                progress.storeRecoveredRows(rows.slice(span.from(), span.to()), span.to());
             }
         }
     }
