@@ -122,7 +122,7 @@ final class KafkaFeed implements RowFeed {
         probe = new TopicProbe(input);
         consumer = new TopicConsumer(input, probe);
         clockTopicProbe = input.boundaries().maxLagNanos() == null ? probe : probe.openSeparateClient();
-        replication = new ReplicationMonitor(clockTopicProbe);
+        replication = new ReplicationMonitor(clockTopicProbe::probeOffsets);
         outages =
                 new OutageTracker(Objects.requireNonNullElse(input.boundaries().maxLagNanos(), 0L), System.nanoTime());
     }

@@ -57,7 +57,8 @@ public final class KafkaPublisher {
     public KafkaPublisher(AustralisClient client, KafkaOutput output, Consumer<String> messages) {
         this.client = client;
         this.output = output;
-        takeoverDetector = new TakeoverDetector(output);
+        takeoverDetector =
+                new TakeoverDetector(output.transactionalId(), output.settings().getTransactionTimeoutMillis());
         queryId = client.describeQuery(output.query()).firstId();
         this.messages = line -> messages.accept(output.query() + ": " + line);
         stateTopic = new StateTopic(output, queryId, this.messages);

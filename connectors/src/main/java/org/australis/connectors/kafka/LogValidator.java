@@ -8,11 +8,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -33,15 +34,27 @@ final class LogValidator implements AutoCloseable {
         }
     }
 
-    private final KafkaSettings settings;
-    private final TopicProbe probe;
-    private final KafkaConsumer<byte[], byte[]> epochConsumer;
-    private @Nullable KafkaConsumer<byte[], byte[]> recordConsumer;
+    /** See {@link TopicProbe#hasTransactionalProducer}. */
+    interface ProducerProbe {
+        boolean hasTransactionalProducer(Set<TopicPartition> partitions) throws InterruptedException;
+    }
+
+    private final Supplier<Consumer<byte[], byte[]>> recordConsumerFactory;
+    private final ProducerProbe probe;
+    private final Consumer<byte[], byte[]> epochConsumer;
+    private @Nullable Consumer<byte[], byte[]> recordConsumer;
 
     LogValidator(KafkaSettings settings, TopicProbe probe) {
+        this(settings.createConsumer(null), settings::createUncommittedConsumer, probe::hasTransactionalProducer);
+    }
+
+    LogValidator(
+            Consumer<byte[], byte[]> epochConsumer,
+            Supplier<Consumer<byte[], byte[]>> recordConsumerFactory,
+            ProducerProbe probe) {
+        this.epochConsumer = epochConsumer;
+        this.recordConsumerFactory = recordConsumerFactory;
         this.probe = probe;
-        this.settings = settings;
-        epochConsumer = settings.createConsumer(null);
     }
 
     /** Returns from where the log lacks the records that were fetched up to {@code end}, or null. The log begins at {@code firstOffset}, and the group resumes at {@code resumeOffset}. */
@@ -85,7 +98,7 @@ final class LogValidator implements AutoCloseable {
     /** Returns the offsets of those {@code records} that are replaced or cut off. Each request covers all partitions of a broker. */
     Map<TopicPartition, Long> findLostRecords(Map<TopicPartition, RecordFingerprint> records)
             throws InterruptedException {
-        KafkaConsumer<byte[], byte[]> consumer = openRecordConsumer();
+        Consumer<byte[], byte[]> consumer = openRecordConsumer();
         Map<TopicPartition, Long> pendingOffsets = new HashMap<>();
         consumer.beginningOffsets(records.keySet()).forEach((partition, firstOffset) -> {
             long offset = Objects.requireNonNull(records.get(partition)).offset();
@@ -127,8 +140,8 @@ final class LogValidator implements AutoCloseable {
                 .forEach(consumer -> consumer.close(CloseOptions.timeout(TopicProbe.TIMEOUT)));
     }
 
-    private KafkaConsumer<byte[], byte[]> openRecordConsumer() {
-        recordConsumer = recordConsumer == null ? settings.createUncommittedConsumer() : recordConsumer;
+    private Consumer<byte[], byte[]> openRecordConsumer() {
+        recordConsumer = recordConsumer == null ? recordConsumerFactory.get() : recordConsumer;
         return recordConsumer;
     }
 

@@ -15,13 +15,19 @@ import org.apache.kafka.common.TopicPartitionInfo;
  * client returns the end of a log, but a leader reports no offset for the maximum timestamp while that record is not replicated.
  */
 final class ReplicationMonitor {
-    private final TopicProbe probe;
+    /** See {@link TopicProbe#probeOffsets}. */
+    interface OffsetProbe {
+        Map<TopicPartition, Long> probeOffsets(Set<TopicPartition> partitions, OffsetSpec spec)
+                throws InterruptedException;
+    }
+
+    private final OffsetProbe probe;
     private Map<TopicPartition, Long> previousWatermarks = Map.of();
 
     /** When an unreplicated record was first seen at the current high watermark. */
     private final Map<TopicPartition, Long> stallNanos = new HashMap<>();
 
-    ReplicationMonitor(TopicProbe probe) {
+    ReplicationMonitor(OffsetProbe probe) {
         this.probe = probe;
     }
 

@@ -18,9 +18,8 @@ final class TakeoverDetector {
     /** Those of this run and its predecessors, to which a coordinator returns if it loses the end of its log. */
     private final Set<Long> knownTimeoutsMillis = new HashSet<>();
 
-    TakeoverDetector(KafkaOutput output) {
-        transactionalId = output.transactionalId();
-        int maxMillis = output.settings().getTransactionTimeoutMillis();
+    TakeoverDetector(String transactionalId, int maxMillis) {
+        this.transactionalId = transactionalId;
         timeoutMillis = maxMillis - ThreadLocalRandom.current().nextInt(maxMillis / 10 + 1);
         knownTimeoutsMillis.add((long) timeoutMillis);
     }

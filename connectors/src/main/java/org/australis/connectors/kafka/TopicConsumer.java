@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -159,7 +160,7 @@ final class TopicConsumer implements AutoCloseable {
         return checkpoint;
     }
 
-    static List<TopicPartition> listPartitions(KafkaConsumer<?, ?> consumer, String topic) {
+    static List<TopicPartition> listPartitions(Consumer<?, ?> consumer, String topic) {
         List<PartitionInfo> partitions = consumer.partitionsFor(topic);
         if (partitions.isEmpty()) {
             throw new AustralisException(
