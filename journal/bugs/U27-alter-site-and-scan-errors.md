@@ -1,6 +1,6 @@
 # U27: ALTER SITE without a majority, and the count of scan errors
 
-Status: fixed for `scan_error_count`; `ALTER SITE` is ruled out
+Status: fixed for `scan_error_count`, except [N3261](N3261-scan-errors-of-a-divided-step.md); `ALTER SITE` is ruled out
 
 Listed by a model that read the journal and the manual.
 
