@@ -77,7 +77,7 @@ A tester, a model, confirms the counterexample for a producer that sends no byte
 | Case | Fix | What remains | Test |
 |---|---|---|---|
 | A producer reconnects in time, but needs longer than the wait for its backlog. | Each row from before the outage's end that only the wait has kept from being late extends it; see [N3225](N3225-late-rows-prolong-the-wait.md). A partition that holds 100,000 offsets scans on to see such rows. | The limit of 2 minutes, and a producer that catches up at less than twice its live rate. | `KafkaLossTest.theClockWaitsWhileABacklogIsStillArriving` |
-| A follower is cut off only from its leader, so the log's end is beyond the high watermark. | A leader reports no offset for the maximum timestamp while that record is not replicated. That counts as an outage if two successive probes see it at one high watermark. | It needs Kafka 3.5, a fetched record that is still in the log, a waiting record with the latest timestamp, and a lag above three probes, about 0.7 s. | `KafkaFollowerTest.theClockDoesNotPassARecordThatWaitsForAFollowerWhichAnswers` |
+| A follower is cut off only from its leader, so the log's end is beyond the high watermark. | A leader reports no offset for the maximum timestamp while that record is not replicated. That counts as an outage if two successive probes see it at one high watermark. | It needs Kafka 3.5, an earlier record that is still in the log ([N3282](N3282-cut-off-follower-without-a-fetched-record.md)), a waiting record with the latest timestamp, and a lag above three probes, about 0.7 s. | `KafkaFollowerTest.theClockDoesNotPassARecordThatWaitsForAFollowerWhichAnswers` |
 | After an outage of under 10 s, the wait could be 10 s without a conflict of promises. | It is, if a request has failed. | Not for a restart or a stall of the agent, since each of those, and each failover in the cluster, would then delay the output by 10 s. | `OutageTrackerTest.aShortOutageSuspendsTheClockForTenSecondsIfARequestHasFailed` |
 | A group whose offsets were reset, lost or have expired counts as new. | The age of the boundary of each used stream counts as an outage, until the clock has set a boundary; but see [N3226](N3226-first-group-waits-after-files.md). | A stream that the agent learns only from a row after the wait. | `KafkaLossTest.aGroupThatHasLostItsOffsetsWaitsForTheProducers` |
 

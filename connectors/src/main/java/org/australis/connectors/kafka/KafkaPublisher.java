@@ -101,7 +101,7 @@ public final class KafkaPublisher {
                 && System.nanoTime() - transactionNanos >= timeoutMillis * Timestamps.MILLISECOND) {
             takeoverDetector.raiseTimeout();
             messages.accept("the transaction has exceeded its timeout of " + timeoutMillis
-                    + " ms; doubling that, if the broker's transaction.max.timeout.ms permits it");
+                    + " ms; raising that, if the broker's transaction.max.timeout.ms permits it");
         }
     }
 

@@ -27,6 +27,9 @@ final class ReplicationMonitor {
     /** When an unreplicated record was first seen at the current high watermark. */
     private final Map<TopicPartition, Long> stallNanos = new HashMap<>();
 
+    /** The greatest known offset of a record with a timestamp. A log has no maximum timestamp unless it still has such a record. */
+    private final Map<TopicPartition, Long> timestampedOffsets = new HashMap<>();
+
     ReplicationMonitor(OffsetProbe probe) {
         this.probe = probe;
     }
@@ -42,17 +45,22 @@ final class ReplicationMonitor {
         for (TopicPartitionInfo info : topic.partitions()) {
             TopicPartition partition = new TopicPartition(topic.name(), info.partition());
             RecordFingerprint last = lastRecords.get(partition);
-            // A log has no maximum timestamp unless it still has a record with a timestamp.
-            if (info.isr().size() > 1
-                    && last != null
-                    && last.timestamp() >= 0
-                    && Objects.equals(watermarks.get(partition), previousWatermarks.get(partition))) {
+            if (last != null && last.timestamp() >= 0) {
+                timestampedOffsets.merge(partition, last.offset(), Math::max);
+            }
+            if (info.isr().size() > 1 && Objects.equals(watermarks.get(partition), previousWatermarks.get(partition))) {
                 partitions.add(partition);
             }
         }
         previousWatermarks = watermarks;
         Map<TopicPartition, Long> maxTimestampOffsets = probe.probeOffsets(partitions, OffsetSpec.maxTimestamp());
         answerListener.run();
+        maxTimestampOffsets.forEach((partition, offset) -> {
+            if (offset >= 0) {
+                timestampedOffsets.merge(partition, offset, Math::max);
+            }
+        });
+        partitions.retainAll(timestampedOffsets.keySet());
         partitions.removeIf(partition -> maxTimestampOffsets.getOrDefault(partition, 0L) >= 0);
         stallNanos.keySet().retainAll(partitions);
         long nowNanos = System.nanoTime();
@@ -66,8 +74,6 @@ final class ReplicationMonitor {
         Map<TopicPartition, Long> firstOffsets = probe.probeOffsets(stalledPartitions, OffsetSpec.earliestLocal());
         answerListener.run();
         return firstOffsets.entrySet().stream()
-                .anyMatch(entry -> entry.getValue()
-                        <= Objects.requireNonNull(lastRecords.get(entry.getKey()))
-                                .offset());
+                .anyMatch(entry -> entry.getValue() <= Objects.requireNonNull(timestampedOffsets.get(entry.getKey())));
     }
 }

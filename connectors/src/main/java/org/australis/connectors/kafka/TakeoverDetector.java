@@ -10,10 +10,15 @@ import org.apache.kafka.common.KafkaException;
  * attempt raise them too. The coordinator reports only one value that a producer chooses, its transaction timeout, so each run has a random one.
  */
 final class TakeoverDetector {
+    /** The least increase is an eighth, so a raised timeout exceeds the first one of any successor with the same settings. */
+    private static final int INCREASE_STEP_COUNT = 4;
+
     private final String transactionalId;
     private int timeoutMillis;
     /** That of the last successful {@code initTransactions}, or 0. */
     private int acceptedTimeoutMillis;
+
+    private int refusalCount;
 
     /** Those of this run and its predecessors, to which a coordinator returns if it loses the end of its log. */
     private final Set<Long> knownTimeoutsMillis = new HashSet<>();
@@ -29,9 +34,13 @@ final class TakeoverDetector {
         return timeoutMillis;
     }
 
-    /** Doubles the timeout, since the records of one event share a transaction, which may need longer at each attempt. */
+    /**
+     * Doubles the timeout, since the records of one event share a transaction, which may need longer at each attempt. Each refusal
+     * halves the increase. The least one is followed by a doubling again, since the broker's limit can change.
+     */
     void raiseTimeout() {
-        timeoutMillis = Math.clamp(2L * acceptedTimeoutMillis, 1, Integer.MAX_VALUE);
+        long increaseMillis = acceptedTimeoutMillis >> (refusalCount % INCREASE_STEP_COUNT);
+        timeoutMillis = Math.clamp(acceptedTimeoutMillis + increaseMillis, 1, Integer.MAX_VALUE);
         knownTimeoutsMillis.add((long) timeoutMillis);
     }
 
@@ -39,6 +48,7 @@ final class TakeoverDetector {
     boolean tryRestoreTimeout() {
         boolean isRaised = acceptedTimeoutMillis != 0 && timeoutMillis != acceptedTimeoutMillis;
         timeoutMillis = isRaised ? acceptedTimeoutMillis : timeoutMillis;
+        refusalCount += isRaised ? 1 : 0;
         return isRaised;
     }
 

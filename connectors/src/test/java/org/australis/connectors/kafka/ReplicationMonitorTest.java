@@ -26,7 +26,6 @@ class ReplicationMonitorTest {
     private long endOffset;
 
     @Test
-    @ExpectedToFail(value = "N3282", withExceptions = AssertionError.class)
     void anUnreplicatedRecordStallsAQuietPartition() throws InterruptedException {
         highWatermark = 5;
         endOffset = 5;
