@@ -14,6 +14,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -215,6 +216,53 @@ class BackupAttemptTest {
 
             assertThatThrownBy(() -> takeBackup(cluster, _ -> {}, Duration.ofSeconds(5)))
                     .hasMessageContainingAll(recordDirectory, "use another directory");
+        }
+    }
+
+    /** Both replicas lose their output after the input is trimmed, so the gap reaches the end of the version. */
+    @Test
+    void recordWithAPermanentGapIsTakenWhileItsPeerIsDown() throws Exception {
+        ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 3);
+        List<String> replicas;
+        long queryId;
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            cluster.getClient().executeSql("""
+                    CREATE TABLE t (ts TIMESTAMP(6), n INT, padding VARCHAR) WITH (retention = '1s');
+                    CREATE STREAM 's' INTO t WITH (start = '2020-01-01T00:00:00Z');
+                    CREATE QUERY q AS SELECT n FROM t""");
+            fillChunk(cluster);
+            replicas = cluster.getClient().describeQuery("q").outputNodes();
+            queryId = cluster.getClient()
+                    .getStatus("q")
+                    .queries()
+                    .getFirst()
+                    .fragments()
+                    .getFirst()
+                    .queryId();
+            // The partition has two members.
+            TestCluster.waitUntil(() -> Stream.of("n0", "n1", "n2")
+                            .map(clusterDirectory::getDataDirectory)
+                            .filter(path ->
+                                    findFile(path, ".*/digests/[0-9]+_[0-9_-]+").isPresent())
+                            .count()
+                    == 2);
+        }
+        for (String node : replicas) {
+            Directories.deleteRecursively(
+                    clusterDirectory.getDataDirectory(node).resolve("fragments"));
+        }
+
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            TestCluster.waitUntil(() -> cluster.getClient().getStatus("q").queries().stream()
+                    .flatMap(query -> query.fragments().stream())
+                    .anyMatch(fragment -> fragment.queryId() != queryId));
+            takeBackup(cluster, _ -> {});
+            cluster.stopNode(replicas.getLast());
+            List<String> retryMessages = new CopyOnWriteArrayList<>();
+
+            takeBackup(cluster, retryMessages::add);
+
+            assertThat(retryMessages).anyMatch(message -> message.contains("-0-0/output-0/stable/"));
         }
     }
 

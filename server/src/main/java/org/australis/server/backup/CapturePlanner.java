@@ -86,6 +86,9 @@ final class CapturePlanner {
         String directory = createFragmentId(fragment).toDirectory();
         boolean mayHaveIntactCopy =
                 fragment.listReplicas().stream().anyMatch(node -> !faults.hasDamage(node, directory));
+        // A gap may be permanent, so a silent replica is not awaited because of one.
+        boolean mayHaveCopyWithoutGap =
+                statuses.stream().anyMatch(status -> !faults.hasGapOrDamage(status.node(), directory));
         long durableEnd =
                 statuses.stream().mapToLong(FragmentStatus::checkpointTime).reduce(Timestamps.BEGINNING, Math::max);
         FragmentStatus selected = statuses.stream()
@@ -97,6 +100,7 @@ final class CapturePlanner {
                 // Such a replica may also have copied a peer's state, and not have saved it yet.
                 .filter(status -> status.checkpointTime() >= Math.min(durableEnd, inputStart))
                 .filter(status -> !mayHaveIntactCopy || !faults.hasDamage(status.node(), directory))
+                .filter(status -> !mayHaveCopyWithoutGap || !faults.hasGapOrDamage(status.node(), directory))
                 .min(Comparator.comparing(FragmentStatus::node, faults.createNodeOrder(directory)))
                 .orElseThrow(() -> createMissingCopyError(fragment.formatName(), fragment.listReplicas()));
         if (selected.checkpointTime() < inputStart

@@ -16,6 +16,7 @@ final class CopyFaults {
     private final Map<String, Integer> failureCountsByNode = new ConcurrentHashMap<>();
     private final Queue<DamagedFile> failedReads = new ConcurrentLinkedQueue<>();
     private final Set<DamagedFile> damagedFiles = ConcurrentHashMap.newKeySet();
+    private final Set<DamagedFile> logsWithGaps = ConcurrentHashMap.newKeySet();
 
     void recordFailure(String node) {
         failureCountsByNode.merge(node, 1, Integer::sum);
@@ -29,6 +30,11 @@ final class CopyFaults {
         damagedFiles.add(new DamagedFile(node, path));
     }
 
+    /** Records that the output log at {@code path} lacks a span although all its files are intact. Such a gap may be permanent. */
+    void recordGap(String node, String path) {
+        logsWithGaps.add(new DamagedFile(node, path));
+    }
+
     /** Orders the nodes that have a copy of {@code directory}: intact copies first, then by their failed reads, and then by the failures of their nodes. */
     Comparator<String> createNodeOrder(String directory) {
         return Comparator.<String, Boolean>comparing(node -> hasDamage(node, directory))
@@ -38,6 +44,10 @@ final class CopyFaults {
 
     boolean hasDamage(String node, String directory) {
         return countFiles(damagedFiles, node, directory) > 0;
+    }
+
+    boolean hasGapOrDamage(String node, String directory) {
+        return countFiles(logsWithGaps, node, directory) > 0 || hasDamage(node, directory);
     }
 
     private static long countFiles(Collection<DamagedFile> files, String node, String directory) {

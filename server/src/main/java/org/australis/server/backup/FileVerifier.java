@@ -49,6 +49,7 @@ final class FileVerifier {
                         || OutputFiles.lacksSealedSpan(file.path(), spansByFile.getOrDefault(file, new SpanSet())))
                 .collect(Collectors.toSet());
         Set<String> refusedPaths = new TreeSet<>();
+        Set<String> gapPaths = new HashSet<>();
         Set<String> logDirectories = new HashSet<>();
         String advice = "";
         for (FragmentStatus replica : replicas) {
@@ -71,14 +72,15 @@ final class FileVerifier {
                 refusedPaths.add(directory + "/");
                 advice = "; the previous backup has those rows, so use another directory if no replica can repair them";
             } else if (!gaps.isEmpty() && !faults.hasDamage(node, directory)) {
-                // A gap that the previous backup has accepted is permanent, unless a file is damaged. A replica with
-                // known
-                // damage is selected again only if all have damage.
+                // A gap that the previous backup has accepted is permanent, unless a file is damaged.
+                // A replica with a known gap or damage is selected again only after the others.
                 boolean isAcceptedGap = !previousSpans
                         .intersect(gaps.getLast().to(), Timestamps.END)
                         .isEmpty();
-                if (!isAcceptedGap || logFiles.stream().anyMatch(damagedFiles::contains)) {
+                if (logFiles.stream().anyMatch(damagedFiles::contains)) {
                     refusedPaths.add(directory + "/");
+                } else if (!isAcceptedGap && !faults.hasGapOrDamage(node, directory)) {
+                    gapPaths.add(directory + "/");
                 }
             }
         }
@@ -88,8 +90,10 @@ final class FileVerifier {
                 .filter(path -> !logDirectories.contains(getDirectory(path))
                         && !(path.contains("/stable/") && faults.hasDamage(node, getDirectory(path))))
                 .forEach(refusedPaths::add);
+        refusedPaths.forEach(path -> faults.recordDamage(node, path));
+        gapPaths.forEach(path -> faults.recordGap(node, path));
+        refusedPaths.addAll(gapPaths);
         if (!refusedPaths.isEmpty()) {
-            refusedPaths.forEach(path -> faults.recordDamage(node, path));
             throw BackupMethods.createRetryError(node + " has damage in " + String.join(", ", refusedPaths) + advice);
         }
         return files.stream()
