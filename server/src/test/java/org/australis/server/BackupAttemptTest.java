@@ -1,6 +1,7 @@
 package org.australis.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup repeats an attempt whose captures fail, or would restore other rows. */
 @Timeout(120)
@@ -264,6 +266,41 @@ class BackupAttemptTest {
 
             assertThat(retryMessages).anyMatch(message -> message.contains("-0-0/output-0/stable/"));
         }
+    }
+
+    /** The log of the record begins one lookback before its start, and that prefix is not recomputed. */
+    @Test
+    @ExpectedToFail(value = "N3301", withExceptions = AssertionError.class)
+    void recomputedRecordWithALookbackReplacesItsBackup() throws Exception {
+        ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 1);
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            cluster.getClient().executeSql("""
+                    CREATE TABLE t (ts TIMESTAMP(6), n INT);
+                    CREATE STREAM 's' INTO t;
+                    CREATE QUERY q WITH (start = '2020-01-01T00:00:03Z') AS
+                    SELECT COUNT(*) OVER (ORDER BY ts RANGE INTERVAL '2' SECOND PRECEDING) AS row_count FROM t""");
+            sendRows(cluster);
+            cluster.getClient().executeSql("DROP QUERY q");
+            waitForFinishedReplicas(cluster);
+            takeBackup(cluster, _ -> {});
+        }
+        Directories.deleteRecursively(clusterDirectory.getDataDirectory("n0").resolve("fragments"));
+
+        try (TestCluster cluster = new TestCluster(clusterDirectory)) {
+            waitForFinishedReplicas(cluster);
+
+            assertThatCode(() -> takeBackup(cluster, _ -> {}, Duration.ofSeconds(5)))
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    private static void waitForFinishedReplicas(TestCluster cluster) {
+        TestCluster.waitUntil(() -> {
+            List<FragmentStatus> replicas =
+                    cluster.getClient().getStatus("q").queries().getFirst().fragments();
+            return !replicas.isEmpty()
+                    && replicas.stream().allMatch(replica -> replica.finished() && replica.checkpointTime() >= END);
+        });
     }
 
     /** Sends one row per second until the ingest log has a sealed chunk, which can be trimmed. */
