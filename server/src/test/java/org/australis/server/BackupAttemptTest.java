@@ -255,12 +255,16 @@ class BackupAttemptTest {
         }
 
         try (TestCluster cluster = new TestCluster(clusterDirectory)) {
-            TestCluster.waitUntil(() -> cluster.getClient().getStatus("q").queries().stream()
-                    .flatMap(query -> query.fragments().stream())
-                    .anyMatch(fragment -> fragment.queryId() != queryId));
-            takeBackup(cluster, _ -> {});
-            cluster.stopNode(replicas.getLast());
+            // A backup reports a replica's gap only after the peer has refused its repair.
             List<String> retryMessages = new CopyOnWriteArrayList<>();
+            while (!replicas.stream()
+                    .allMatch(node -> retryMessages.stream()
+                            .anyMatch(message -> message.contains(node + " has damage in fragments/" + queryId)))) {
+                retryMessages.clear();
+                takeBackup(cluster, retryMessages::add);
+            }
+            cluster.stopNode(replicas.getLast());
+            retryMessages.clear();
 
             takeBackup(cluster, retryMessages::add);
 
