@@ -8,3 +8,4 @@ Status: fixed
 - **Rejected.** Accepting every gap that the previous backup lacks too. A file that was written and lost since that backup would be omitted although a running replica has it.
 - **Cost.** A status does not tell a permanent gap from a lost file that its node has not noticed. If the other replica is down, the backup names the log and takes it without that file, unless the previous backup has any of its rows.
 - **Test.** `BackupAttemptTest.recordWithAPermanentGapIsTakenWhileItsPeerIsDown`.
+  Its first version failed in 1 of 4 runs with the fix. It stopped the peer without waiting for its refusal of the repair, and that run's log had none. The backup must wait in that state.
