@@ -383,3 +383,14 @@ Testers who did not write them, all models, compared each changed test with its 
 | Change | Reason | Review |
 |---|---|---|
 | `Stall` counts the input of a restarted process from the first sample after its start, instead of the second | It required `stalled` at a moment when new input had arrived ([N992](bugs/N992-wrong-state-in-overlapping-faults.md)). The process must run, reach the subscriber and be active at the next sample. No bound changed. | **Weaker by one sample, and accepted** by a tester, a model. It also covers a paused node or silent source whose link has just healed, for at most one tick. |
+
+## From dfa33ca2 to 2bb9093c
+
+Five testers, all models, compared the changed tests of fixes that they had not written with their former versions. The changes that neither this table nor an earlier one lists are as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| The expected failure of N461 also permitted `SPAN_COMPUTATIONS`, which its seed meets | **Tightened.** It permits only the wrong status. |
+| `OutageTrackerTest` expects the end of a suspension at 96 s, not 56 | Exact, but the wait is longer (N3225). That test is not in a release. |
+| `RelaySearchTest` has three expected failures instead of 30 cases | It came with K28's fix, which was undone. The 13 cases that pass without it have no test. |
+| `aNewGroupDoesNotWaitForTheAgeOfABoundaryThatFilesHaveSet` permits 120 s | New, and catches only the full wait. |

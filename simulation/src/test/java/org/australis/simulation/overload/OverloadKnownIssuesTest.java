@@ -20,7 +20,7 @@ class OverloadKnownIssuesTest {
     @Test
     @ExpectedToFail(value = "N461", withExceptions = AssertionError.class)
     void coldStartOfLongChainsRepeatsNoSpanAndIsNoStall() {
-        assertChecksPass(115, Trigger.COLD_START, Budget.SPAN_COMPUTATIONS, Severity.WRONG_STATUS);
+        assertChecksPass(115, Trigger.COLD_START, Severity.WRONG_STATUS);
     }
 
     @Test
