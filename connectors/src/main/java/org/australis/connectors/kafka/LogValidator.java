@@ -62,6 +62,16 @@ final class LogValidator implements AutoCloseable {
     Divergence findDivergence(
             TopicPartition partition, PartitionCheckpoint.LogEnd end, long firstOffset, long resumeOffset)
             throws InterruptedException {
+        Divergence truncation = findTruncation(partition, end, firstOffset, resumeOffset);
+        // A transaction whose commit marker is truncated may be aborted, which also removes its earlier records.
+        return truncation != null && probe.hasTransactionalProducer(Set.of(partition))
+                ? new Divergence(Math.min(resumeOffset, truncation.minOffset()), truncation.maxOffset())
+                : truncation;
+    }
+
+    private @Nullable Divergence findTruncation(
+            TopicPartition partition, PartitionCheckpoint.LogEnd end, long firstOffset, long resumeOffset)
+            throws InterruptedException {
         RecordFingerprint last = end.lastRecord();
         if (last == null || hasRecord(partition, last)) {
             OptionalLong epochEnd = findEpochDivergence(partition, end.offset(), end.leaderEpoch());

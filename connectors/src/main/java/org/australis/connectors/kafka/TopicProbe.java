@@ -155,7 +155,8 @@ final class TopicProbe implements AutoCloseable {
     boolean hasTransactionalProducer(Set<TopicPartition> partitions) throws InterruptedException {
         return waitForResult(admin.describeProducers(partitions).all()).orElse(Map.of()).values().stream()
                 .flatMap(partition -> partition.activeProducers().stream())
-                .anyMatch(producer -> producer.coordinatorEpoch().isPresent());
+                .anyMatch(producer -> producer.coordinatorEpoch().isPresent()
+                        || producer.currentTransactionStartOffset().isPresent());
     }
 
     /** Returns true if the brokers do not disclose {@code min.insync.replicas}. */

@@ -17,7 +17,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The offsets up to 20 were fetched in leader epoch 0. The broker is then restored from a copy that ends at offset 16. */
 class LogValidatorTest {
@@ -33,7 +32,6 @@ class LogValidatorTest {
 
     /** The transaction at the offsets 10 and 11 has committed after the copy, and is aborted after the restore. */
     @Test
-    @ExpectedToFail(value = "N3280", withExceptions = AssertionError.class)
     void theLossIncludesATransactionThatWasOpenInTheCopy() throws InterruptedException {
         assertThat(findDivergence(true).minOffset()).isLessThanOrEqualTo(10);
     }
