@@ -12,4 +12,4 @@ Status: open, only if Kafka has forgotten the transaction's producer
 - **Checked** once each on real processes, with the former agent beside the new one. The former failed and the new one passed in four cases: the conflict, the loss, the loss with an abort after the agent's restart, and the loss of only the commit marker.
 - **Still open.** The broker forgets a producer after `producer.id.expiration.ms`, by default a day. If the agent first starts after that, the loss is as before; this was reproduced with 8 s. From reading, so is the conflict, and a timeout of `DescribeProducers` has the same effect.
 - **Proposed fix,** not tried. Compare a `read_committed` with a `read_uncommitted` scan from the group's offset to the epoch's end, and begin the loss at the first aborted record. That also narrows the gap.
-- **Test.** `LogValidatorTest.theLossIncludesATransactionThatWasOpenInTheCopy`, which failed before the fix. No test covers the producer with an open first transaction. None is expected to fail for the open case, since the mock of the log has no aborted records.
+- **Test.** `LogValidatorTest.theLossIncludesATransactionThatWasOpenInTheCopy`, which failed before the fix. No test covers the producer with an open first transaction. `theLossIncludesTheTransactionOfAForgottenProducer` is expected to fail.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -17,6 +18,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The offsets up to 20 were fetched in leader epoch 0. The broker is then restored from a copy that ends at offset 16. */
 class LogValidatorTest {
@@ -27,16 +29,22 @@ class LogValidatorTest {
 
     @Test
     void withoutTransactionsTheLossBeginsAtTheEndOfTheCopy() throws InterruptedException {
-        assertThat(findDivergence(false)).isEqualTo(LogValidator.Divergence.createAt(COPY_END_OFFSET));
+        assertThat(findDivergence(false, Set.of())).isEqualTo(LogValidator.Divergence.createAt(COPY_END_OFFSET));
     }
 
     /** The transaction at the offsets 10 and 11 has committed after the copy, and is aborted after the restore. */
     @Test
     void theLossIncludesATransactionThatWasOpenInTheCopy() throws InterruptedException {
-        assertThat(findDivergence(true).minOffset()).isLessThanOrEqualTo(10);
+        assertThat(findDivergence(true, Set.of(10L, 11L)).minOffset()).isLessThanOrEqualTo(10);
     }
 
-    private static LogValidator.Divergence findDivergence(boolean hasTransactionalProducer)
+    @Test
+    @ExpectedToFail(value = "N3280", withExceptions = AssertionError.class)
+    void theLossIncludesTheTransactionOfAForgottenProducer() throws InterruptedException {
+        assertThat(findDivergence(false, Set.of(10L, 11L)).minOffset()).isLessThanOrEqualTo(10);
+    }
+
+    private static LogValidator.Divergence findDivergence(boolean hasTransactionalProducer, Set<Long> abortedOffsets)
             throws InterruptedException {
         PartitionCheckpoint.LogEnd fetchEnd = PartitionCheckpoint.LogEnd.createAt(0, 0)
                 .addRecords(
@@ -45,8 +53,10 @@ class LogValidatorTest {
                         LongStream.range(0, FETCH_END_OFFSET)
                                 .mapToObj(LogValidatorTest::createRecord)
                                 .toList());
-        try (LogValidator validator =
-                new LogValidator(new RestoredLogConsumer(), RestoredLogConsumer::new, _ -> hasTransactionalProducer)) {
+        try (LogValidator validator = new LogValidator(
+                new RestoredLogConsumer(abortedOffsets),
+                () -> new RestoredLogConsumer(Set.of()),
+                _ -> hasTransactionalProducer)) {
             return Objects.requireNonNull(validator.findDivergence(PARTITION, fetchEnd, 0, RESUME_OFFSET));
         }
     }
@@ -67,10 +77,13 @@ class LogValidatorTest {
                 Optional.of(0));
     }
 
-    /** Also returns aborted records, as with {@code read_uncommitted}. */
+    /** Skips {@code abortedOffsets}, as with {@code read_committed}. */
     private static final class RestoredLogConsumer extends MockConsumer<byte[], byte[]> {
-        RestoredLogConsumer() {
+        private final Set<Long> abortedOffsets;
+
+        RestoredLogConsumer(Set<Long> abortedOffsets) {
             super("none");
+            this.abortedOffsets = abortedOffsets;
             updateBeginningOffsets(Map.of(PARTITION, 0L));
             updateEndOffsets(Map.of(PARTITION, COPY_END_OFFSET));
         }
@@ -93,6 +106,9 @@ class LogValidatorTest {
         @Override
         public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
             long offset = position(PARTITION);
+            while (abortedOffsets.contains(offset)) {
+                offset++;
+            }
             seek(PARTITION, offset + 1);
             return new ConsumerRecords<>(Map.of(PARTITION, List.of(createRecord(offset))), Map.of());
         }
