@@ -6,4 +6,4 @@ Status: open
 - **Symptom.** Both replicas of a record have a permanent gap, and one is down. After a restart of the other, `backup` fails with "no node that answers has a complete copy". No row is lost.
 - **Cause.** From reading: `OutputRepairer` has its peer's refusals only in memory, so the gap counts as unresolved damage until the peer refuses again. The first version of N3300's test failed in this state.
 - **Not attempted.** Storing the refusals needs a new file format.
-- **Test.** `BackupAttemptTest.recordWithAPermanentGapIsTakenAfterARestartWhileItsPeerIsDown` is expected to fail.
+- **Test.** None. One that restarted the replica in N3300's test waited in vain for `hasUnresolvedDamage` in its status, so the cause is in doubt.

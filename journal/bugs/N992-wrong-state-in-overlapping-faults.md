@@ -1,6 +1,6 @@
 # N992: A wrong state during overlapping faults
 
-Status: fixed for every seed that shows it
+Status: open for the seeds 102002825 and 102004540, which are not diagnosed. They stay `tentative` without reachable input. `WrongStatusSimulationTest` has the first as an expected failure.
 
 **Found** by the soak. A change of schedule changes which seeds fail.
 

@@ -221,38 +221,9 @@ class BackupAttemptTest {
         }
     }
 
+    /** Both replicas lose their output after the input is trimmed, so the gap reaches the end of the version. */
     @Test
     void recordWithAPermanentGapIsTakenWhileItsPeerIsDown() throws Exception {
-        runWithPermanentGap((cluster, _) -> {
-            List<String> retryMessages = new CopyOnWriteArrayList<>();
-
-            takeBackup(cluster, retryMessages::add);
-
-            assertThat(retryMessages).anyMatch(message -> message.contains("-0-0/output-0/stable/"));
-        });
-    }
-
-    @Test
-    @ExpectedToFail(value = "N3320", withExceptions = AssertionError.class)
-    void recordWithAPermanentGapIsTakenAfterARestartWhileItsPeerIsDown() throws Exception {
-        runWithPermanentGap((cluster, runningReplica) -> {
-            cluster.stopNode(runningReplica);
-            cluster.startNode(runningReplica);
-            TestCluster.waitUntil(() -> cluster.getClient().getStatus("q").queries().stream()
-                    .flatMap(query -> query.fragments().stream())
-                    .anyMatch(FragmentStatus::hasUnresolvedDamage));
-
-            assertThatCode(() -> takeBackup(cluster, _ -> {}, Duration.ofSeconds(5)))
-                    .doesNotThrowAnyException();
-        });
-    }
-
-    private interface GapCheck {
-        void checkBackup(TestCluster cluster, String runningReplica) throws Exception;
-    }
-
-    /** Both replicas lose their output after the input is trimmed, so the gap reaches the end of the version. One then stops. */
-    private void runWithPermanentGap(GapCheck check) throws Exception {
         ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 3);
         List<String> replicas;
         long queryId;
@@ -293,7 +264,11 @@ class BackupAttemptTest {
                 takeBackup(cluster, retryMessages::add);
             }
             cluster.stopNode(replicas.getLast());
-            check.checkBackup(cluster, replicas.getFirst());
+            retryMessages.clear();
+
+            takeBackup(cluster, retryMessages::add);
+
+            assertThat(retryMessages).anyMatch(message -> message.contains("-0-0/output-0/stable/"));
         }
     }
 

@@ -7,6 +7,7 @@ import org.australis.simulation.invariant.Violation.Severity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds of the soak that have shown bugs in the status. */
 class WrongStatusSimulationTest {
@@ -65,6 +66,18 @@ class WrongStatusSimulationTest {
     @ValueSource(longs = {98102115, 98103015, 98104348})
     void stallEndsAsSoonAsAProcessHasRestarted(long seed) {
         verifySeed(seed, Severity.WRONG_STATUS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N992", withExceptions = AssertionError.class)
+    void queryWithoutReachableInputDoesNotStayTentative() {
+        verifySeed(102002825, Severity.WRONG_STATUS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N3212", withExceptions = AssertionError.class)
+    void tentativeVersionIsTheResultThatItsLabelNames() {
+        verifySeed(102002591, Severity.WRONG_STATUS);
     }
 
     private static void verifySeed(long seed, Severity expectedSeverity) {
