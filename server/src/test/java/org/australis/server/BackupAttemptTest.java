@@ -41,7 +41,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup repeats an attempt whose captures fail, or would restore other rows. */
 @Timeout(120)
@@ -203,6 +202,9 @@ class BackupAttemptTest {
             fillChunk(cluster);
             TestCluster.waitUntil(
                     () -> findFile(dataDirectory, ".*/digests/[0-9]+_[0-9_-]+").isPresent());
+            // Trimming needs only the checkpoints of the first stage, so the record may not be on disk yet.
+            TestCluster.waitUntil(() -> listReplicas(cluster).stream()
+                    .allMatch(replica -> replica.checkpointTime() > Timestamps.fromInstant(START.plusSeconds(2))));
             takeBackup(cluster, _ -> {});
         }
         Directories.deleteRecursively(dataDirectory.resolve("fragments"));
@@ -210,6 +212,8 @@ class BackupAttemptTest {
         try (TestCluster cluster = new TestCluster(clusterDirectory)) {
             TestCluster.waitUntil(() ->
                     cluster.getClient().executeSql("SHOW QUERIES").toString().contains("lost its state"));
+            TestCluster.waitUntil(() -> listReplicas(cluster).stream()
+                    .noneMatch(replica -> replica.failure().equals(FragmentStatus.TRIMMED_INPUT)));
             if (isDropped) {
                 cluster.getClient().executeSql("DROP QUERY q");
                 TestCluster.waitUntil(() -> cluster.getClient().getStatus("q").queries().getFirst().fragments().stream()
@@ -274,7 +278,6 @@ class BackupAttemptTest {
 
     /** The log of the record begins one lookback before its start, and that prefix is not recomputed. */
     @Test
-    @ExpectedToFail(value = "N3301", withExceptions = AssertionError.class)
     void recomputedRecordWithALookbackReplacesItsBackup() throws Exception {
         ClusterDirectory clusterDirectory = TestCluster.createDirectory(directory.resolve("cluster"), 1);
         try (TestCluster cluster = new TestCluster(clusterDirectory)) {
@@ -298,10 +301,13 @@ class BackupAttemptTest {
         }
     }
 
+    private static List<FragmentStatus> listReplicas(TestCluster cluster) {
+        return cluster.getClient().getStatus("q").queries().getFirst().fragments();
+    }
+
     private static void waitForFinishedReplicas(TestCluster cluster) {
         TestCluster.waitUntil(() -> {
-            List<FragmentStatus> replicas =
-                    cluster.getClient().getStatus("q").queries().getFirst().fragments();
+            List<FragmentStatus> replicas = listReplicas(cluster);
             return !replicas.isEmpty()
                     && replicas.stream().allMatch(replica -> replica.finished() && replica.checkpointTime() >= END);
         });

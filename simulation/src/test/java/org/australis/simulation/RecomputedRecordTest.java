@@ -235,6 +235,35 @@ class RecomputedRecordTest {
         assertThat(reader.getStableRows()).hasSize(1);
     }
 
+    @Test
+    void permanentGapIsNoUnresolvedDamageWhileThePeerIsDown() {
+        stopPeerAfterPermanentGap();
+
+        assertThat(script.listFragments("q")).hasSize(1).noneMatch(ClusterStatus.FragmentStatus::hasUnresolvedDamage);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N3320", withExceptions = AssertionError.class)
+    void permanentGapIsNoUnresolvedDamageAfterARestartWhileThePeerIsDown() {
+        String survivor = stopPeerAfterPermanentGap();
+
+        script.world.getProcess(survivor).restart();
+        script.world.runFor(30 * SECOND);
+
+        assertThat(script.listFragments("q").getFirst().hasUnresolvedDamage()).isFalse();
+    }
+
+    /** Returns the node of the replica that still runs. */
+    private String stopPeerAfterPermanentGap() {
+        dropQueryBesideSecondStream(true, false, new ScriptedCluster.Reading(0, 0));
+        eraseRecordNodes();
+        script.world.runFor(40 * SECOND);
+        List<String> replicas = script.cluster.listReplicas("q", -1);
+        script.world.getProcess(replicas.getLast()).powerOff();
+        script.world.runFor(10 * SECOND);
+        return replicas.getFirst();
+    }
+
     /** Both histories leave the same catalog and input, and have delivered different rows. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

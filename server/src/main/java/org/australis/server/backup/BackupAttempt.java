@@ -78,8 +78,12 @@ final class BackupAttempt {
                 .flatMap(capture -> capture.logs().stream())
                 .toList();
         lineage.checkLogs(logs, catalog.image());
-        FileVerifier verifier =
-                new FileVerifier(blocks, downloader.listPreviousFiles(), faults, planner.getOutputLimits());
+        FileVerifier verifier = new FileVerifier(
+                blocks,
+                downloader.listPreviousFiles(),
+                faults,
+                planner.computeRecordStarts(),
+                planner.getOutputLimits());
         List<StoredFile> files = ConcurrentTasks.mapAll(
                         List.copyOf(sessions.getReports().keySet()), node -> {
                             List<Capture> captures = capturesByNode.getOrDefault(node, List.of());

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
@@ -64,6 +65,16 @@ final class CapturePlanner {
      */
     Map<FragmentId, Long> getOutputLimits() {
         return outputLimits;
+    }
+
+    /** Returns the time from which subscribers read each fragment of a last stage. Its log begins one lookback earlier. */
+    Map<FragmentId, Long> computeRecordStarts() {
+        return PlacedFragment.listFragments(catalog).stream()
+                .filter(fragment ->
+                        fragment.stage() == fragment.query().stages().size() - 1)
+                .collect(Collectors.toMap(
+                        CapturePlanner::createFragmentId,
+                        fragment -> fragment.query().computeRecordStart()));
     }
 
     private CaptureRequest getRequest(Map<String, CaptureRequest> round, String node) {

@@ -27,11 +27,17 @@ final class FileVerifier {
     private final BlockStore blocks;
     private final List<StoredFile> previousFiles;
     private final CopyFaults faults;
+    private final Map<FragmentId, Long> recordStarts;
     private final Map<FragmentId, Long> outputLimits;
 
-    /** {@code outputLimits} is the result of {@link CapturePlanner#getOutputLimits}. */
+    /** The maps are the results of {@link CapturePlanner#computeRecordStarts} and {@link CapturePlanner#getOutputLimits}. */
     FileVerifier(
-            BlockStore blocks, List<StoredFile> previousFiles, CopyFaults faults, Map<FragmentId, Long> outputLimits) {
+            BlockStore blocks,
+            List<StoredFile> previousFiles,
+            CopyFaults faults,
+            Map<FragmentId, Long> recordStarts,
+            Map<FragmentId, Long> outputLimits) {
+        this.recordStarts = recordStarts;
         this.outputLimits = outputLimits;
         this.blocks = blocks;
         this.previousFiles = previousFiles;
@@ -58,9 +64,12 @@ final class FileVerifier {
             logDirectories.add(directory);
             List<StoredFile> logFiles = selectFiles(files, directory);
             SpanSet intactSpans = uniteSpans(logFiles.stream().map(spansByFile::get));
-            List<Span> gaps = findLostSpans(replica, intactSpans, Timestamps.BEGINNING);
-            List<Span> lostSpans =
-                    findLostSpans(replica, intactSpans, outputLimits.getOrDefault(id, Timestamps.BEGINNING));
+            long start = Math.max(replica.retainedFrom(), recordStarts.getOrDefault(id, Timestamps.BEGINNING));
+            List<Span> gaps = findLostSpans(intactSpans, start, replica.checkpointTime());
+            List<Span> lostSpans = findLostSpans(
+                    intactSpans,
+                    start,
+                    Math.max(replica.checkpointTime(), outputLimits.getOrDefault(id, Timestamps.BEGINNING)));
             if (lostSpans.isEmpty()) {
                 continue;
             }
@@ -114,11 +123,11 @@ final class FileVerifier {
         }
     }
 
-    /** Returns the spans that {@code replica} would lack after a restore. It computes those after its checkpoint and {@code minEnd} again. */
-    private static List<Span> findLostSpans(FragmentStatus replica, SpanSet intactSpans, long minEnd) {
+    /** Returns the spans from {@code start} that a replica would lack after a restore. It computes those after its log and {@code minEnd} again. */
+    private static List<Span> findLostSpans(SpanSet intactSpans, long start, long minEnd) {
         Span last = intactSpans.findLast();
-        long end = last == null ? replica.checkpointTime() : Math.max(replica.checkpointTime(), last.to());
-        return intactSpans.findGaps(replica.retainedFrom(), Math.max(replica.retainedFrom(), Math.max(minEnd, end)));
+        long end = last == null ? minEnd : Math.max(minEnd, last.to());
+        return intactSpans.findGaps(start, Math.max(start, end));
     }
 
     private SpanSet findIntactSpans(StoredFile file) {

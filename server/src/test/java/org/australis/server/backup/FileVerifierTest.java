@@ -114,6 +114,22 @@ class FileVerifierTest {
         assertThatCode(() -> verifyFiles(List.of(), files)).doesNotThrowAnyException();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, false"})
+    void outputBeforeTheStartOfTheRecordIsNotCompared(long recordStart, boolean isRefused) {
+        FileVerifier verifier = new FileVerifier(
+                new BlockStore(backupDirectory),
+                List.of(storeFile(OPEN_NAME, 0, 3, NO_DAMAGE)),
+                faults,
+                Map.of(new FragmentId(1, 0, 0), recordStart),
+                Map.of());
+
+        Throwable error = catchThrowable(
+                () -> verifier.verifyFiles("n0", REPLICAS, List.of(storeFile(OPEN_NAME, 1, 3, NO_DAMAGE))));
+
+        assertThat(error != null).isEqualTo(isRefused);
+    }
+
     /** A running replica may be behind the one that the previous backup has copied. */
     @ParameterizedTest
     @CsvSource({"-1, false", "3, false", "4, true"})
@@ -122,6 +138,7 @@ class FileVerifierTest {
                 new BlockStore(backupDirectory),
                 List.of(storeFile(OPEN_NAME, 0, 5, NO_DAMAGE)),
                 faults,
+                Map.of(),
                 outputLimit < 0 ? Map.of() : Map.of(new FragmentId(1, 0, 0), outputLimit));
 
         Throwable error = catchThrowable(
@@ -151,7 +168,7 @@ class FileVerifierTest {
         List<StoredFile> files =
                 List.of(storeFile(OPEN_NAME, 0, 3, 1), storeFile("000000000001.repair", 1, 2, NO_DAMAGE));
 
-        assertThat(new FileVerifier(new BlockStore(backupDirectory), List.of(), faults, Map.of())
+        assertThat(new FileVerifier(new BlockStore(backupDirectory), List.of(), faults, Map.of(), Map.of())
                         .verifyFiles("n0", REPLICAS, files))
                 .extracting(StoredFile::version)
                 .containsExactly("", files.getLast().version());
@@ -195,7 +212,11 @@ class FileVerifierTest {
         List.of(5, 1, 1, 1, 0xFF).forEach(tag -> records.append(new byte[] {tag.byteValue()}));
         records.close();
         FileVerifier verifier = new FileVerifier(
-                new BlockStore(backupDirectory), List.of(storeBytes(path, readBytes(path))), faults, Map.of());
+                new BlockStore(backupDirectory),
+                List.of(storeBytes(path, readBytes(path))),
+                faults,
+                Map.of(),
+                Map.of());
 
         Throwable error = catchThrowable(
                 () -> verifier.verifyGap("n0", new PartitionGap(partition, new LogGap(firstIndex, endIndex, 0))));
@@ -210,7 +231,7 @@ class FileVerifierTest {
     }
 
     private void verifyFiles(List<StoredFile> previous, List<StoredFile> files) {
-        new FileVerifier(new BlockStore(backupDirectory), previous, faults, Map.of())
+        new FileVerifier(new BlockStore(backupDirectory), previous, faults, Map.of(), Map.of())
                 .verifyFiles("n0", REPLICAS, files);
     }
 
