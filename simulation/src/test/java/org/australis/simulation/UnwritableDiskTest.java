@@ -2,6 +2,7 @@ package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
@@ -20,6 +21,7 @@ import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that answers but cannot write counts as failed. */
@@ -115,6 +117,32 @@ class UnwritableDiskTest {
         assertThat(script.cluster.getCatalog().list(PartitionEntry.KIND))
                 .singleElement()
                 .matches(entry -> entry.epoch() == 1 && !entry.members().contains(preferredNode));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1, 400", "1, 1, 4000", "1, 2, 1000", "3, 1, 1000"})
+    void firstReplicaSetWaitsForASlowSyncOfANodeThatItNeeds(int regionCount, int nodeCount, long syncMillis) {
+        ScriptedCluster small = new ScriptedCluster(1, new Topology(regionCount, nodeCount, 1));
+        SimulatedDisk disk = small.world.getProcess("r1-n1").getDisk();
+        disk.hangSyncs();
+        small.world.schedule(syncMillis * MILLISECOND, disk::releaseSyncs);
+
+        small.createStream(READINGS, 1);
+
+        assertThat(small.cluster.listMembers(READINGS, "r1"))
+                .hasSize(Math.min(2, regionCount * nodeCount))
+                .contains("r1-n1");
+        small.commitSegment(1, 0, 5, new ScriptedCluster.Reading(1, 1));
+    }
+
+    @Test
+    void streamIsRefusedIfItsFirstReplicaSetNeedsAHungDisk() {
+        ScriptedCluster small = new ScriptedCluster(1, new Topology(3, 1, 1));
+        small.world.getProcess("r2-n1").getDisk().hangSyncs();
+
+        assertThatThrownBy(() -> small.createStream(READINGS, 2))
+                .hasMessageContaining("needs node r2-n1, whose disk is stalled");
+        assertThat(small.cluster.getCatalog().list(PartitionEntry.KIND)).isEmpty();
     }
 
     @Test

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -88,7 +89,7 @@ public final class StreamCreator {
         return creator.result.whenComplete((_, _) -> creator.resolveRemainingFences());
     }
 
-    /** An attempt that yields no streams has met a concurrent change of the catalog. */
+    /** An attempt that yields no streams has met a concurrent change of the catalog, or needs a disk whose test sync is pending. */
     private void runAttempt() {
         Futures.addCallbacks(
                 CompletableFuture.completedFuture(catalog.getSnapshot()).thenCompose(this::startAttempt),
@@ -114,12 +115,18 @@ public final class StreamCreator {
         return callerCheck
                 .requireWaiting()
                 .thenCompose(_ -> planPartitions(snapshot))
-                .thenCompose(partitions ->
-                        TableReaders.listQueries(snapshot, tableName).isEmpty()
-                                ? createWithoutReaders(snapshot, table, partitions)
-                                : endpoint.scheduler()
-                                        .offload(() -> TableReaders.find(snapshot, tableName, streams))
-                                        .thenCompose(readers -> createAtFence(snapshot, readers, partitions)));
+                .thenCompose(partitions -> partitions.isPresent()
+                        ? createInPartitions(snapshot, table, partitions.get())
+                        : CompletableFuture.completedFuture(List.of()));
+    }
+
+    private CompletableFuture<List<TableEntry.Stream>> createInPartitions(
+            CatalogSnapshot snapshot, TableEntry table, List<PartitionEntry> newPartitions) {
+        return TableReaders.listQueries(snapshot, tableName).isEmpty()
+                ? createWithoutReaders(snapshot, table, newPartitions)
+                : endpoint.scheduler()
+                        .offload(() -> TableReaders.find(snapshot, tableName, streams))
+                        .thenCompose(readers -> createAtFence(snapshot, readers, newPartitions));
     }
 
     /** A first pass only probes, so that no fence stays open while the statement waits for a partition that does not answer. */
@@ -315,7 +322,7 @@ public final class StreamCreator {
     }
 
     /** Chooses, among the nodes that answer and can sync, a replica set for each region that has no partition of the table yet. */
-    private CompletableFuture<List<PartitionEntry>> planPartitions(CatalogSnapshot snapshot) {
+    private CompletableFuture<Optional<List<PartitionEntry>>> planPartitions(CatalogSnapshot snapshot) {
         ReplicaSetPlanner planner = new ReplicaSetPlanner(endpoint.config(), topology, snapshot);
         List<PartitionId> ids = streams.stream()
                 .map(stream -> new PartitionId(tableName, stream.region()))
@@ -323,7 +330,7 @@ public final class StreamCreator {
                 .filter(id -> snapshot.find(PartitionEntry.KIND, id.toString()) == null)
                 .toList();
         if (ids.isEmpty()) {
-            return CompletableFuture.completedFuture(List.of());
+            return CompletableFuture.completedFuture(Optional.of(List.of()));
         }
         List<String> candidates = ids.stream()
                 .flatMap(id -> planner.listCandidates(id.region(), false).stream())
@@ -339,20 +346,36 @@ public final class StreamCreator {
                 });
     }
 
-    /** Several disks that fail the test may be merely slow, so they are used if the others give no sets of the full size. */
-    private List<PartitionEntry> planWithWorkingDisks(
+    /**
+     * A disk that fails the test may be merely slow. Several are used if the others give no sets of the full size. If a set needs
+     * the only such disk, the result is empty, and the next attempt tests it again.
+     */
+    private Optional<List<PartitionEntry>> planWithWorkingDisks(
             CatalogSnapshot snapshot, List<PartitionId> ids, Map<String, Probes.Status> statuses) {
-        Map<String, Probes.Status> workingStatuses = new TreeMap<>(statuses);
-        workingStatuses.values().removeIf(Probes.Status::diskStalled);
-        if (statuses.size() - workingStatuses.size() <= 1) {
-            return planSets(snapshot, ids, workingStatuses);
-        }
         List<PartitionEntry> fullSets = planSets(snapshot, ids, statuses);
+        List<String> stalledNodes = statuses.keySet().stream()
+                .filter(node -> Objects.requireNonNull(statuses.get(node)).diskStalled())
+                .toList();
+        Map<String, Probes.Status> workingStatuses = new TreeMap<>(statuses);
+        stalledNodes.forEach(workingStatuses::remove);
         try {
             List<PartitionEntry> workingSets = planSets(snapshot, ids, workingStatuses);
-            return countMembers(workingSets) == countMembers(fullSets) ? workingSets : fullSets;
-        } catch (AustralisException _) {
-            return fullSets;
+            return Optional.of(
+                    stalledNodes.size() <= 1 || countMembers(workingSets) == countMembers(fullSets)
+                            ? workingSets
+                            : fullSets);
+        } catch (AustralisException exception) {
+            if (stalledNodes.size() > 1) {
+                return Optional.of(fullSets);
+            }
+            if (attemptCount + 1 < MAX_ATTEMPT_COUNT) {
+                return Optional.empty();
+            }
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "a new ingest partition of table '" + tableName + "' needs node " + stalledNodes.getFirst()
+                            + ", whose disk is stalled",
+                    exception);
         }
     }
 
