@@ -2,6 +2,7 @@ package org.australis.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,12 +79,33 @@ final class CommandProcess implements AutoCloseable {
         return process.isAlive();
     }
 
-    /** Sends a signal such as STOP, unless the process has ended. */
+    /** Sends a signal, unless the process has ended. Delivery is asynchronous, so it waits for the effect of KILL and STOP. */
     void sendSignal(String name) throws IOException, InterruptedException {
         if (process.isAlive()) {
             new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
                     .start()
                     .waitFor();
+        }
+        if (name.equals("KILL")) {
+            process.waitFor();
+        }
+        while (name.equals("STOP") && process.isAlive() && hasUnstoppedThread()) {
+            Thread.sleep(1);
+        }
+    }
+
+    /** Returns false on a system without {@code /proc}. */
+    private boolean hasUnstoppedThread() {
+        File[] threads = new File("/proc/" + process.pid() + "/task").listFiles();
+        return threads != null && !Arrays.stream(threads).allMatch(CommandProcess::isThreadStopped);
+    }
+
+    private static boolean isThreadStopped(File thread) {
+        try {
+            return Files.readString(thread.toPath().resolve("status")).contains("State:\tT");
+        } catch (IOException _) {
+            // The thread has ended since the listing, which the caller repeats.
+            return false;
         }
     }
 

@@ -46,7 +46,10 @@ class PausedAgentTest extends SingleNodeFixture {
         }
     }
 
-    /** The batches before the row have only a header, and their handshakes take 4.5 s in total. */
+    /**
+     * The batches before the row have only a header, and their handshakes take 15 s in total. Each further stall of the agent prolongs
+     * its wait of 2 s, so a shorter backlog would pass on a loaded machine.
+     */
     @Test
     @ExpectedToFail(value = "N3227", withExceptions = AssertionError.class)
     void theClockWaitsForABacklogThatBeginsWithEmptyBatches() throws Exception {
@@ -59,7 +62,7 @@ class PausedAgentTest extends SingleNodeFixture {
                 agent.waitForOutput("boundary 2");
                 agent.sendSignal("STOP");
                 Instant time = Instant.ofEpochMilli(System.currentTimeMillis());
-                for (int index = 0; index < 15; index++) {
+                for (int index = 0; index < 50; index++) {
                     sender.delayNextConnection(Duration.ofMillis(300));
                     sender.writeLines(List.of("ts,id,n"));
                 }

@@ -294,7 +294,6 @@ final class IngestRun implements AutoCloseable {
             }
         }
         spool.holdRows(rows, feed);
-        progress.addReadRows(rows.rowCount());
         if (options.mode() == Mode.FILES) {
             IntStream.range(0, rows.rowCount())
                     .mapToObj(row -> cutter.readStreamValue(rows, row))

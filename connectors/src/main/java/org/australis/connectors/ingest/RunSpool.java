@@ -92,17 +92,25 @@ final class RunSpool implements AutoCloseable {
         }
     }
 
-    /** Stores {@code rows} together with the cursor after them, if either is new. Returns whether the cursor is. */
+    /**
+     * Stores {@code rows} together with the cursor after them, if either is new. Returns whether the cursor is. The progress report
+     * counts the rows once they are durable.
+     */
     boolean holdRows(Batch rows, RowFeed feed) {
         InputCursor last = cursor;
         if (last != null && feed instanceof ReaderFeed reader) {
             cursor = last.advanceCursor(continuity, reader.getState());
         }
         InputCursor next = cursor;
+        int rowCount = rows.rowCount();
         if (directory == null) {
             durableCursor = next;
+            progress.addReadRows(rowCount);
         } else if (!rows.isEmpty() || !Objects.equals(next, last)) {
-            source.holdRows(rows, next == null ? "" : next.encodeCursor(), () -> durableCursor = next);
+            source.holdRows(rows, next == null ? "" : next.encodeCursor(), () -> {
+                durableCursor = next;
+                progress.addReadRows(rowCount);
+            });
         }
         return !Objects.equals(next, last);
     }
