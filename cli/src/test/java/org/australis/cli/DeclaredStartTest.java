@@ -34,7 +34,7 @@ class DeclaredStartTest extends SingleNodeFixture {
             Files.move(Files.writeString(file, formatRows("3,1,30")), Path.of(file + ".1"));
             Files.writeString(file, formatRows("5,1,50", "7,1,70", "9,1,90"));
             agent.sendSignal("CONT");
-            agent.waitForOutput("boundary " + formatTime(8));
+            agent.waitForOutput("acknowledged [1-9]; boundary " + formatTime(8));
             assertThat(listStatuses(table).getFirst().listHoles()).hasSize(1);
         }
     }
