@@ -394,3 +394,14 @@ Five testers, all models, compared the changed tests of fixes that they had not 
 | `OutageTrackerTest` expects the end of a suspension at 96 s, not 56 | Exact, but the wait is longer (N3225). That test is not in a release. |
 | `RelaySearchTest` has three expected failures instead of 30 cases | It came with K28's fix, which was undone. The 13 cases that pass without it have no test. |
 | `aNewGroupDoesNotWaitForTheAgeOfABoundaryThatFilesHaveSet` permits 120 s | New, and catches only the full wait. |
+
+## Races in the tests of the agent
+
+[N3541](bugs/N3541-rows-read-before-they-are-spooled.md) has the causes.
+
+| Change | Reason | Review |
+|---|---|---|
+| `CommandProcess.sendSignal` waits until a STOP or KILL has taken effect | The agent could run on while a test changed its files | Not reviewed |
+| The expected failure of N3227 has 50 empty batches instead of 15 | Stalls of the agent could make it pass | Not reviewed |
+| `DeclaredStartTest` waits for an acknowledgement too | It read the holes before the commit | Not reviewed |
+| `RotationTest.aFileIsReadAgainAfterAKillAtItsConflict` requires the conflict and exit code 1 | It failed if a report named the boundary of the refused segment | Not reviewed |
