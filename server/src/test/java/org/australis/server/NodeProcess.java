@@ -84,6 +84,10 @@ final class NodeProcess implements AutoCloseable {
     public void close() throws IOException {
         boolean wasAlive = process.isAlive();
         process.destroyForcibly().onExit().join();
+        if (Thread.currentThread().isInterrupted()) {
+            // The test has timed out, and its directory is about to be deleted.
+            System.err.println(logFile.getFileName() + ":\n" + Files.readString(logFile));
+        }
         assertThat(Files.readString(logFile)).doesNotContain("OutOfMemoryError");
         assertThat(wasAlive).as(Files.readString(logFile)).isTrue();
     }

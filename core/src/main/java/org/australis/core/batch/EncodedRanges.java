@@ -137,15 +137,10 @@ final class EncodedRanges implements BatchRanges {
 
     private void readTimeBounds(int range) {
         EncodedColumn column = Objects.requireNonNull(times);
-        long minTime = Long.MAX_VALUE;
-        long maxTime = Long.MIN_VALUE;
-        for (long time :
-                PackedIntegers.readLongs(copyValues(column.header(), column.values(), range), getRowCount(range))) {
-            minTime = Math.min(minTime, time);
-            maxTime = Math.max(maxTime, time);
-        }
-        minTimes[range] = minTime;
-        maxTimes[range] = maxTime;
+        PackedIntegers.Bounds bounds = PackedIntegers.findBounds(
+                new WireReader(column.header()), column.values(), range * rangeRowCount, getRowCount(range));
+        minTimes[range] = bounds.minimum();
+        maxTimes[range] = bounds.maximum();
     }
 
     /** Copies the bytes of a range into an encoded batch of its own, and decodes that. */

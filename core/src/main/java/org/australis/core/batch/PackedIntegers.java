@@ -16,6 +16,8 @@ final class PackedIntegers {
 
     private static final int BLOCK_LENGTH = 256;
 
+    record Bounds(long minimum, long maximum) {}
+
     private PackedIntegers() {}
 
     static void writeInts(WireWriter writer, int[] values, int count) {
@@ -172,6 +174,37 @@ final class PackedIntegers {
             }
         }
         return sum;
+    }
+
+    /** Returns the bounds of the longs {@code [first, first + count)} without allocating them. {@code view} has the bytes after {@code header}. */
+    static Bounds findBounds(WireReader header, ByteBuffer view, int first, int count) {
+        long base = header.readLong();
+        int width = readWidth(header, Long.BYTES);
+        if (width == 0) {
+            return new Bounds(base, base);
+        }
+        long minimum = Long.MAX_VALUE;
+        long maximum = Long.MIN_VALUE;
+        long[] values = new long[BLOCK_LENGTH];
+        int[] offsets = new int[BLOCK_LENGTH];
+        for (int start = first; start < first + count; start += BLOCK_LENGTH) {
+            int length = Math.min(first + count - start, BLOCK_LENGTH);
+            if (width == Long.BYTES) {
+                view.asLongBuffer().get(start, values, 0, length);
+            } else {
+                readOffsets(view, width, start, offsets, 0, length);
+            }
+            for (int index = 0; index < length; index++) {
+                long value = width == Long.BYTES ? values[index] : base + (offsets[index] & 0xFFFF_FFFFL);
+                if (value < minimum) {
+                    minimum = value;
+                }
+                if (value > maximum) {
+                    maximum = value;
+                }
+            }
+        }
+        return new Bounds(minimum, maximum);
     }
 
     /** Writes the base and the width for values in {@code [minimum, maximum]}, and returns the width. */

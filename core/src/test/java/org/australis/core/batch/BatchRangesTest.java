@@ -2,10 +2,14 @@ package org.australis.core.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
@@ -37,6 +41,49 @@ class BatchRangesTest {
         }
     }
 
+    /** Each slice has one timestamp, which is the least or the greatest of its range if the times are sorted. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "8, false", "8, true", "16, true", "32, false", "32, true", "62, false", "62, true"})
+    void sliceHasItsRowsForEachWidthOfTheTimes(int bitCount, boolean isSorted) {
+        long[] times = new SplittableRandom(bitCount)
+                .longs(600_001, -5, (1L << bitCount) - 5)
+                .toArray();
+        if (isSorted) {
+            Arrays.sort(times);
+        }
+        Batch expected = createTimeRows(times);
+        BatchRanges ranges = BatchRanges.read(new WireReader(BatchCodec.encode(expected)));
+
+        assertThat(ranges.findDecodedBatch()).isNull();
+        for (Batch range : ranges) {
+            LongSummaryStatistics bounds =
+                    Arrays.stream(range.times(), 0, range.rowCount()).summaryStatistics();
+            for (long time : new long[] {bounds.getMin(), bounds.getMax()}) {
+                List<Batch> slices = new ArrayList<>();
+                ranges.visitSlices(time, time + 1, slices::add);
+                assertThat(slices.stream().mapToLong(Batch::rowCount).sum())
+                        .isEqualTo(Arrays.stream(times)
+                                .filter(other -> other == time)
+                                .count());
+            }
+        }
+    }
+
+    @Test
+    void sliceDoesNotAllocateTheTimesOfOtherRanges() {
+        int rowCount = BatchCodec.MAX_ROW_COUNT;
+        BatchRanges ranges = BatchRanges.read(new WireReader(
+                BatchCodec.encode(createTimeRows(LongStream.range(0, rowCount).toArray()))));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        List<Batch> slices = new ArrayList<>();
+
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        ranges.visitSlices(0, 1, slices::add);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan((long) rowCount * Long.BYTES / 4);
+        assertThat(slices).extracting(Batch::rowCount).containsExactly(1);
+    }
+
     @Test
     void compactBatchIsDecodedWhole() {
         Batch expected = createRows(7, true);
@@ -49,6 +96,10 @@ class BatchRangesTest {
     private static void assertEqualRows(Iterable<Batch> actual, Batch expected) {
         assertThat(Arrays.mismatch(RowHash.hashRows(Batch.concatenate(actual)), RowHash.hashRows(expected)))
                 .isEqualTo(-1);
+    }
+
+    private static Batch createTimeRows(long[] times) {
+        return new Batch(times.length, times, new Column[] {new Column.Longs(times, null)});
     }
 
     private static Batch createRows(int bitCount, boolean hasTimeColumn) {
