@@ -231,7 +231,7 @@ class RequestMemoryTest {
                 () -> post("/v1/tables/wide/segments", body).join().statusCode() == 200);
     }
 
-    /** Polling 5,000 queries saturates the node's event loop, so this takes several times as long on shared cores. */
+    /** Planning and starting 5,000 queries takes several times as long on shared cores. */
     @Test
     @Timeout(900)
     void queriesAndViewsBeyondTheLimitsAreRefused() {

@@ -82,6 +82,7 @@ final class HeadGroups {
     boolean canJoinGroup(String node, QueryPlan plan) {
         long headCount = plansByNode.getOrDefault(node, List.of()).stream()
                 .filter(other -> hasSimilarScans(plan, other))
+                .limit(MAX_HEADS_PER_GROUP)
                 .count();
         return headCount > 0
                 && headCount < MAX_HEADS_PER_GROUP

@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
+import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
@@ -61,6 +62,11 @@ public final class DeployedQuery {
     private @Nullable DrainEntry drain;
     private @Nullable QueryStreams streams;
     private long outputEnd = Timestamps.END;
+
+    /** The result of {@link #listRepairs} for {@link #repairsSnapshot}. Each replica polls it, and computing it reads all queries. */
+    private List<QueryEntry> repairs = List.of();
+
+    private WeakReference<CatalogSnapshot> repairsSnapshot = new WeakReference<>(null);
 
     /** {@code isStateScarce} is passed to the {@link PipelineOptions}. */
     public DeployedQuery(Catalog catalog, QueryEntry entry, Capacities capacities, BooleanSupplier isStateScarce) {
@@ -184,9 +190,14 @@ public final class DeployedQuery {
 
     /** Returns the repairs whose output belongs to the record. */
     public List<QueryEntry> listRepairs() {
-        return entry.listRepairs(catalog.getSnapshot()).stream()
-                .filter(repair -> !RepairStreamsEntry.isTrialRepair(catalog.getSnapshot(), repair))
-                .toList();
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        if (!repairsSnapshot.refersTo(snapshot)) {
+            repairs = entry.listRepairs(snapshot).stream()
+                    .filter(repair -> !RepairStreamsEntry.isTrialRepair(snapshot, repair))
+                    .toList();
+            repairsSnapshot = new WeakReference<>(snapshot);
+        }
+        return repairs;
     }
 
     /** Returns the ids of {@link #listRepairs}, and those of the repairs of each continuation among them. */
