@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Set changes while syncs hang or are slow. Member 0 is the primary, and member 2 is the remote one. */
 class IngestHungDiskTest {
@@ -168,6 +169,18 @@ class IngestHungDiskTest {
         cluster.world.runFor(6 * SECOND);
         assertThat(cluster.getEntry().members()).doesNotContain(newcomer.getName());
         site.finishAndVerify();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N3520", withExceptions = AssertionError.class)
+    void electsAPrimaryAfterAllMembersRestartAndTheFirstHasASlowDisk() {
+        IngestCluster cluster = new IngestCluster(11);
+        cluster.startSite().finishAndVerify();
+
+        cluster.getMember(0).getDisk().setSyncLatency(4 * SECOND);
+        cluster.getEntry().members().stream().map(cluster.world::getProcess).forEach(SimulatedProcess::restart);
+
+        cluster.world.runUntil(() -> !cluster.listPrimaries().isEmpty(), 120 * SECOND);
     }
 
     private static List<SimulatedDisk> listDisks(IngestCluster cluster) {
