@@ -606,7 +606,7 @@ class KafkaLossTest extends SingleNodeFixture {
                     resource, new AccessControlEntry("User:test", "*", AclOperation.READ, AclPermissionType.ALLOW));
             admin.createAcls(List.of(permission)).all().get();
             waitForPolicyAccess(admin, name, false);
-            runCommand(createCommand(name, options)).assertFailure("no record at offset 1");
+            runCommand(createCommand(name, options)).assertFailure("no record at offset 0");
             admin.deleteAcls(List.of(permission.toFilter())).all().get();
             waitForPolicyAccess(admin, name, true);
             runCommand(createCommand(name, options)).assertSuccess();

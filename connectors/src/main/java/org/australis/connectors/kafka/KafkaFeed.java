@@ -120,7 +120,7 @@ final class KafkaFeed implements RowFeed {
         this.converters = converters;
         this.filters = filters;
         probe = new TopicProbe(input);
-        consumer = new TopicConsumer(input, probe);
+        consumer = new TopicConsumer(input, probe, () -> cleanupPolicy == CleanupPolicy.COMPACT || evidence.wasCompacted(topicId));
         clockTopicProbe = input.boundaries().maxLagNanos() == null ? probe : probe.openSeparateClient();
         replication = new ReplicationMonitor(clockTopicProbe::probeOffsets);
         outages =

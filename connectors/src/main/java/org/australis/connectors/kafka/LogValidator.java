@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -40,19 +41,25 @@ final class LogValidator implements AutoCloseable {
     }
 
     private final Supplier<Consumer<byte[], byte[]>> recordConsumerFactory;
+    private final Supplier<Consumer<byte[], byte[]>> committedConsumerFactory;
     private final ProducerProbe probe;
+    /** Whether the topic is known to have been compacted. */
+    private final BooleanSupplier wasCompacted;
+
     private final Consumer<byte[], byte[]> epochConsumer;
     private @Nullable Consumer<byte[], byte[]> recordConsumer;
 
-    LogValidator(KafkaSettings settings, TopicProbe probe) {
-        this(settings.createConsumer(null), settings::createUncommittedConsumer, probe::hasTransactionalProducer);
+    LogValidator(KafkaSettings settings, TopicProbe probe, BooleanSupplier wasCompacted) {
+        this(() -> settings.createConsumer(null), settings::createUncommittedConsumer, probe::hasTransactionalProducer, wasCompacted);
     }
 
     LogValidator(
-            Consumer<byte[], byte[]> epochConsumer,
+            Supplier<Consumer<byte[], byte[]>> committedConsumerFactory,
             Supplier<Consumer<byte[], byte[]>> recordConsumerFactory,
-            ProducerProbe probe) {
-        this.epochConsumer = epochConsumer;
+            ProducerProbe probe, BooleanSupplier wasCompacted) {
+        epochConsumer = committedConsumerFactory.get();
+        this.committedConsumerFactory = committedConsumerFactory;
+        this.wasCompacted = wasCompacted;
         this.recordConsumerFactory = recordConsumerFactory;
         this.probe = probe;
     }
@@ -64,7 +71,8 @@ final class LogValidator implements AutoCloseable {
             throws InterruptedException {
         Divergence truncation = findTruncation(partition, end, firstOffset, resumeOffset);
         // A transaction whose commit marker is truncated may be aborted, which also removes its earlier records.
-        return truncation != null && probe.hasTransactionalProducer(Set.of(partition))
+        // The broker forgets an idle producer, but the log keeps the offsets of its transactions.
+        return truncation != null && (probe.hasTransactionalProducer(Set.of(partition)) || lacksCommittedRecord(partition, Math.max(firstOffset, resumeOffset), truncation.minOffset()))
                 ? new Divergence(Math.min(resumeOffset, truncation.minOffset()), truncation.maxOffset())
                 : truncation;
     }
@@ -98,6 +106,34 @@ final class LogValidator implements AutoCloseable {
                 findEpochDivergence(partition, end.offset(), end.leaderEpoch()).orElse(UNKNOWN_OFFSET);
         maxOffset = epochEnd == UNKNOWN_OFFSET ? maxOffset : Math.clamp(epochEnd, firstOffset, maxOffset);
         return new Divergence(Math.min(resumeOffset, maxOffset), maxOffset);
+    }
+
+    /** Returns whether an offset from {@code startOffset} to before {@code endOffset} has no committed record, or is behind an open transaction. */
+    private boolean lacksCommittedRecord(TopicPartition partition, long startOffset, long endOffset) {
+        if (startOffset >= endOffset) {
+            return false;
+        }
+        // The epoch consumer may have been given an epoch that the leader has never had.
+        try (Consumer<byte[], byte[]> consumer = committedConsumerFactory.get()) {
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, startOffset);
+            long expectedOffset = startOffset;
+            while (true) {
+                List<ConsumerRecord<byte[], byte[]>> records = consumer.poll(POLL_TIMEOUT).records(partition);
+                for (ConsumerRecord<byte[], byte[]> record : records) {
+                    if (record.offset() != expectedOffset) {
+                        return true;
+                    } else if (++expectedOffset == endOffset) {
+                        return false;
+                    }
+                }
+                // The request for the last stable offset also ends the wait with a timeout if the leader does not answer.
+                if (records.isEmpty() && (consumer.position(partition) > expectedOffset
+                        || Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition)) < endOffset)) {
+                    return true;
+                }
+            }
+        }
     }
 
     /** Learns the brokers of {@code topic}, so that {@link #findLostRecords} does not depend on those of {@code bootstrap.servers}. */
@@ -176,7 +212,7 @@ final class LogValidator implements AutoCloseable {
             throws InterruptedException {
         List<ConsumerRecord<byte[], byte[]>> records = fetched.records(partition);
         return (records.isEmpty() || records.getFirst().offset() > expected.offset())
-                ? probe.hasTransactionalProducer(Set.of(partition))
+                ? !wasCompacted.getAsBoolean() || probe.hasTransactionalProducer(Set.of(partition))
                 : !RecordFingerprint.fromRecord(records.getFirst()).equals(expected);
     }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ final class TopicConsumer implements AutoCloseable {
 
     private final KafkaInput input;
     private final TopicProbe probe;
+    private final BooleanSupplier wasCompacted;
     /** Where a replacement of {@link #consumer} continues. */
     private final Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
 
@@ -46,11 +48,13 @@ final class TopicConsumer implements AutoCloseable {
     private LogValidator verifier;
     private @Nullable Object verifiedConnectionCount;
 
-    TopicConsumer(KafkaInput input, TopicProbe probe) {
+    /** {@code wasCompacted} returns whether the topic is known to have been compacted. */
+    TopicConsumer(KafkaInput input, TopicProbe probe, BooleanSupplier wasCompacted) {
+        this.wasCompacted = wasCompacted;
         this.probe = probe;
         this.input = input;
         consumer = input.settings().createConsumer(input.group());
-        verifier = new LogValidator(input.settings(), probe);
+        verifier = new LogValidator(input.settings(), probe, wasCompacted);
         connectionCount = findConnectionCount(consumer);
     }
 
@@ -103,7 +107,7 @@ final class TopicConsumer implements AutoCloseable {
                     .forEach(last -> intactRecords.put(partition, last));
         }
         intactRecords.keySet().removeAll(verifier.findLostRecords(intactRecords).keySet());
-        try (LogValidator validator = new LogValidator(input.settings(), probe)) {
+        try (LogValidator validator = new LogValidator(input.settings(), probe, wasCompacted)) {
             for (Map.Entry<TopicPartition, PartitionCheckpoint> entry : checkpoints.entrySet()) {
                 TopicPartition partition = entry.getKey();
                 entry.setValue(validateCheckpoint(
@@ -244,7 +248,7 @@ final class TopicConsumer implements AutoCloseable {
         connectionCount = findConnectionCount(consumer);
         verifiedConnectionCount = null;
         verifier.close();
-        verifier = new LogValidator(settings, probe);
+        verifier = new LogValidator(settings, probe, wasCompacted);
         verifier.discoverBrokers(input.topic());
     }
 

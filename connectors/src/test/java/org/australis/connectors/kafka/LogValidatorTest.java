@@ -18,7 +18,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The offsets up to 20 were fetched in leader epoch 0. The broker is then restored from a copy that ends at offset 16. */
 class LogValidatorTest {
@@ -26,6 +28,8 @@ class LogValidatorTest {
     private static final long RESUME_OFFSET = 5;
     private static final long COPY_END_OFFSET = 16;
     private static final long FETCH_END_OFFSET = 20;
+
+    private long stableOffset = COPY_END_OFFSET;
 
     @Test
     void withoutTransactionsTheLossBeginsAtTheEndOfTheCopy() throws InterruptedException {
@@ -38,13 +42,42 @@ class LogValidatorTest {
         assertThat(findDivergence(true, Set.of(10L, 11L)).minOffset()).isLessThanOrEqualTo(10);
     }
 
-    @Test
-    @ExpectedToFail(value = "N3280", withExceptions = AssertionError.class)
-    void theLossIncludesTheTransactionOfAForgottenProducer() throws InterruptedException {
-        assertThat(findDivergence(false, Set.of(10L, 11L)).minOffset()).isLessThanOrEqualTo(10);
+    @ParameterizedTest
+    @ValueSource(longs = {RESUME_OFFSET, 10, COPY_END_OFFSET - 2})
+    void theLossIncludesTheTransactionOfAForgottenProducer(long offset) throws InterruptedException {
+        assertThat(findDivergence(false, Set.of(offset, offset + 1)).minOffset()).isLessThanOrEqualTo(offset);
     }
 
-    private static LogValidator.Divergence findDivergence(boolean hasTransactionalProducer, Set<Long> abortedOffsets)
+    /** The request for the producers has timed out. */
+    @Test
+    void theLossIncludesATransactionThatIsStillOpen() throws InterruptedException {
+        stableOffset = 10;
+
+        assertThat(findDivergence(false, Set.of()).minOffset()).isLessThanOrEqualTo(10);
+    }
+
+    @Test
+    void anAbortedTransactionBeforeTheGroupsOffsetIsNoLoss() throws InterruptedException {
+        assertThat(findDivergence(false, Set.of(RESUME_OFFSET - 1)))
+                .isEqualTo(LogValidator.Divergence.createAt(COPY_END_OFFSET));
+    }
+
+    /** Without compaction, the offset has the marker of a transaction, also if the broker has forgotten its producer. */
+    @ParameterizedTest
+    @CsvSource({"false, false, 1", "true, true, 1", "true, false, 0"})
+    void aFetchedOffsetWithoutARecordIsLostUnlessCompactionExplainsIt(
+            boolean wasCompacted, boolean hasTransactionalProducer, int expectedLossCount) throws InterruptedException {
+        try (LogValidator validator = new LogValidator(
+                () -> new RestoredLogConsumer(Set.of(), COPY_END_OFFSET),
+                () -> new RestoredLogConsumer(Set.of(10L), COPY_END_OFFSET),
+                _ -> hasTransactionalProducer,
+                () -> wasCompacted)) {
+            assertThat(validator.findLostRecords(Map.of(PARTITION, RecordFingerprint.fromRecord(createRecord(10)))))
+                    .hasSize(expectedLossCount);
+        }
+    }
+
+    private LogValidator.Divergence findDivergence(boolean hasTransactionalProducer, Set<Long> abortedOffsets)
             throws InterruptedException {
         PartitionCheckpoint.LogEnd fetchEnd = PartitionCheckpoint.LogEnd.createAt(0, 0)
                 .addRecords(
@@ -54,9 +87,10 @@ class LogValidatorTest {
                                 .mapToObj(LogValidatorTest::createRecord)
                                 .toList());
         try (LogValidator validator = new LogValidator(
-                new RestoredLogConsumer(abortedOffsets),
-                () -> new RestoredLogConsumer(Set.of()),
-                _ -> hasTransactionalProducer)) {
+                () -> new RestoredLogConsumer(abortedOffsets, stableOffset),
+                () -> new RestoredLogConsumer(Set.of(), COPY_END_OFFSET),
+                _ -> hasTransactionalProducer,
+                () -> false)) {
             return Objects.requireNonNull(validator.findDivergence(PARTITION, fetchEnd, 0, RESUME_OFFSET));
         }
     }
@@ -77,15 +111,17 @@ class LogValidatorTest {
                 Optional.of(0));
     }
 
-    /** Skips {@code abortedOffsets}, as with {@code read_committed}. */
+    /** Skips {@code abortedOffsets} and stops at {@code endOffset}, as with {@code read_committed}. */
     private static final class RestoredLogConsumer extends MockConsumer<byte[], byte[]> {
         private final Set<Long> abortedOffsets;
+        private final long endOffset;
 
-        RestoredLogConsumer(Set<Long> abortedOffsets) {
+        RestoredLogConsumer(Set<Long> abortedOffsets, long endOffset) {
             super("none");
+            this.endOffset = endOffset;
             this.abortedOffsets = abortedOffsets;
             updateBeginningOffsets(Map.of(PARTITION, 0L));
-            updateEndOffsets(Map.of(PARTITION, COPY_END_OFFSET));
+            updateEndOffsets(Map.of(PARTITION, endOffset));
         }
 
         @Override
@@ -108,6 +144,10 @@ class LogValidatorTest {
             long offset = position(PARTITION);
             while (abortedOffsets.contains(offset)) {
                 offset++;
+            }
+            if (offset >= endOffset) {
+                seek(PARTITION, endOffset);
+                return ConsumerRecords.empty();
             }
             seek(PARTITION, offset + 1);
             return new ConsumerRecords<>(Map.of(PARTITION, List.of(createRecord(offset))), Map.of());
