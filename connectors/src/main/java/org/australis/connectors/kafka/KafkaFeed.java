@@ -19,6 +19,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -76,6 +77,7 @@ final class KafkaFeed implements RowFeed {
     /** An admin client has one request in flight per broker, so the waits behind those of {@link #probe} would count as outages. */
     private final TopicProbe clockTopicProbe;
 
+    private final LogEndProbe logEndProbe;
     private final ReplicationMonitor replication;
     private final OutageTracker outages;
     /** The boundary of the partitions that are assigned. */
@@ -122,7 +124,8 @@ final class KafkaFeed implements RowFeed {
         probe = new TopicProbe(input);
         consumer = new TopicConsumer(input, probe, () -> cleanupPolicy == CleanupPolicy.COMPACT || evidence.wasCompacted(topicId));
         clockTopicProbe = input.boundaries().maxLagNanos() == null ? probe : probe.openSeparateClient();
-        replication = new ReplicationMonitor(clockTopicProbe::probeOffsets);
+        logEndProbe = new LogEndProbe(leaders -> input.settings().addBrokers(leaders).createResettingConsumer());
+        replication = new ReplicationMonitor(logEndProbe::fetchLogEnds);
         outages =
                 new OutageTracker(Objects.requireNonNullElse(input.boundaries().maxLagNanos(), 0L), System.nanoTime());
     }
@@ -322,6 +325,7 @@ final class KafkaFeed implements RowFeed {
     @Override
     public void close() {
         clockTopicProbe.close();
+        logEndProbe.close();
         probe.close();
         consumer.close();
     }
@@ -483,30 +487,36 @@ final class KafkaFeed implements RowFeed {
                 && input.boundaries().maxLagNanos() != null
                 && System.nanoTime() - clockNanos >= CLOCK_INTERVAL_NANOS) {
             Set<TopicPartition> partitions = Set.copyOf(readers.keySet());
-            Map<TopicPartition, RecordFingerprint> lastRecords = listLastRecords();
             clockProbe = CompletableFuture.supplyAsync(
-                    () -> probeClock(partitions, lastRecords),
+                    () -> probeClock(partitions),
                     Thread.ofPlatform().daemon().name("kafka-probe")::start);
         }
     }
 
-    private ClockProbe probeClock(Set<TopicPartition> partitions, Map<TopicPartition, RecordFingerprint> lastRecords) {
+    private ClockProbe probeClock(Set<TopicPartition> partitions) {
         try {
             // The interval since the previous request is no part of the next one's duration.
             outages.recordRequest(true, System.nanoTime());
             long clockBoundary = input.boundaries().computeClockBoundary();
-            Map<TopicPartition, Long> offsets = clockTopicProbe.probeHighWatermarks(partitions);
+            Map<TopicPartition, ListOffsetsResultInfo> watermarks = clockTopicProbe.probeHighWatermarksAndEpochs(partitions);
+            Map<TopicPartition, Long> offsets = new HashMap<>(TopicProbe.extractOffsets(watermarks));
             outages.recordRequest(!offsets.isEmpty(), System.nanoTime());
             TopicDescription topic = offsets.isEmpty()
                     ? null
                     : clockTopicProbe.probeDescription().orElse(null);
             outages.recordRequest(topic != null, System.nanoTime());
-            boolean isAvailable = topic != null
-                    && !replication.hasStalledPartition(
-                            topic, offsets, lastRecords, () -> outages.recordRequest(true, System.nanoTime()))
-                    && clockTopicProbe.canReplicateRecords(topic);
+            boolean isAvailable = topic != null && !replication.hasStalledPartition(topic, watermarks);
             outages.recordRequest(isAvailable, System.nanoTime());
-            return new ClockProbe(clockBoundary, offsets, !isAvailable || !outages.recordAnswer(System.nanoTime()));
+            if (topic != null && isAvailable) {
+                isAvailable = clockTopicProbe.canReplicateRecords(topic);
+                outages.recordRequest(isAvailable, System.nanoTime());
+            }
+            boolean isSuspended = !isAvailable || !outages.recordAnswer(System.nanoTime());
+            if (!isSuspended) {
+                // The next probe shows whether their records are replicated or stalled.
+                offsets.keySet().removeAll(replication.getWaitingPartitions());
+            }
+            return new ClockProbe(clockBoundary, offsets, isSuspended);
         } catch (InterruptedException exception) {
             throw new CompletionException(exception);
         }

@@ -88,22 +88,27 @@ public final class KafkaSettings {
 
     /** Returns a consumer of committed records that neither commits nor resets an offset by itself. */
     KafkaConsumer<byte[], byte[]> createConsumer(@Nullable String group) {
-        return createConsumer(group, "read_committed");
+        return createConsumer(group, "read_committed", "none");
     }
 
     /** Returns a consumer without a group that also reads open and aborted transactions. */
     KafkaConsumer<byte[], byte[]> createUncommittedConsumer() {
-        return createConsumer(null, "read_uncommitted");
+        return createConsumer(null, "read_uncommitted", "none");
     }
 
-    private KafkaConsumer<byte[], byte[]> createConsumer(@Nullable String group, String isolationLevel) {
+    /** Like {@link #createUncommittedConsumer}, but it moves a position that is beyond the end of its leader epoch to that end. */
+    KafkaConsumer<byte[], byte[]> createResettingConsumer() {
+        return createConsumer(null, "read_uncommitted", "latest");
+    }
+
+    private KafkaConsumer<byte[], byte[]> createConsumer(@Nullable String group, String isolationLevel, String resetPolicy) {
         Map<String, Object> config = new HashMap<>(properties);
         config.compute("group.id", (_, _) -> group);
         config.putAll(Map.of(
                 "enable.auto.commit",
                 "false",
                 "auto.offset.reset",
-                "none",
+                resetPolicy,
                 "isolation.level",
                 isolationLevel,
                 "allow.auto.create.topics",

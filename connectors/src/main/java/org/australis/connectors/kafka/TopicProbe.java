@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
@@ -62,41 +63,41 @@ final class TopicProbe implements AutoCloseable {
 
     /** Returns the end offsets, including the records in and behind open transactions. */
     Map<TopicPartition, Long> fetchHighWatermarks(Set<TopicPartition> partitions) throws InterruptedException {
-        return waitForResult(requestOffsets(
-                        partitions, OffsetSpec.latest(), new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED)))
-                .orElseThrow(() -> new KafkaException("cannot list the end offsets of topic '" + input.topic() + "'"));
+        return extractOffsets(waitForResult(requestHighWatermarks(partitions, new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED)))
+                .orElseThrow(() -> new KafkaException("cannot list the end offsets of topic '" + input.topic() + "'")));
     }
 
     /** Like {@link #fetchHighWatermarks}, but returns none if the brokers do not answer soon. */
     Map<TopicPartition, Long> probeHighWatermarks(Set<TopicPartition> partitions) throws InterruptedException {
-        Map<TopicPartition, Long> offsets = waitForResult(
-                        requestOffsets(partitions, OffsetSpec.latest(), createProbeOptions()))
+        return extractOffsets(probeHighWatermarksAndEpochs(partitions));
+    }
+
+    /** Like {@link #probeHighWatermarks}, with the current leader epochs. */
+    Map<TopicPartition, ListOffsetsResultInfo> probeHighWatermarksAndEpochs(Set<TopicPartition> partitions) throws InterruptedException {
+        ListOffsetsOptions options = new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs((int) TIMEOUT.toMillis());
+        Map<TopicPartition, ListOffsetsResultInfo> watermarks = waitForResult(requestHighWatermarks(partitions, options))
                 .orElse(Map.of());
-        reportReachability(!offsets.isEmpty());
-        return offsets;
+        reportReachability(!watermarks.isEmpty());
+        return watermarks;
+    }
+
+    static Map<TopicPartition, Long> extractOffsets(Map<TopicPartition, ListOffsetsResultInfo> results) {
+        return results.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, result -> result.getValue().offset()));
     }
 
     /** Returns the topic's leaders, or none unless those of all {@code partitions} answer soon. */
     List<Node> listAnsweringLeaders(Set<TopicPartition> partitions) throws InterruptedException {
         return probeHighWatermarks(partitions).isEmpty()
                 ? List.of()
-                : waitForResult(requestDescription()).stream()
-                        .flatMap(topic -> topic.partitions().stream())
-                        .map(TopicPartitionInfo::leader)
-                        .filter(leader -> leader != null && !leader.isEmpty())
-                        .toList();
+                : waitForResult(requestDescription()).map(TopicProbe::listLeaders).orElse(List.of());
     }
 
-    /** Returns no offsets if the brokers do not answer soon, or do not support {@code spec}. */
-    Map<TopicPartition, Long> probeOffsets(Set<TopicPartition> partitions, OffsetSpec spec)
-            throws InterruptedException {
-        if (partitions.isEmpty()) {
-            return Map.of();
-        }
-        KafkaFuture<Map<TopicPartition, Long>> request = requestOffsets(partitions, spec, createProbeOptions());
-        return isAnswered(request) && !request.isCompletedExceptionally()
-                ? waitForResult(request).orElseThrow()
-                : Map.of();
+    static List<Node> listLeaders(TopicDescription topic) {
+        return topic.partitions().stream()
+                .map(TopicPartitionInfo::leader)
+                .filter(leader -> leader != null && !leader.isEmpty())
+                .toList();
     }
 
     /** Returns nothing if the brokers do not answer soon. */
@@ -217,17 +218,10 @@ final class TopicProbe implements AutoCloseable {
         admin.close(Duration.ZERO);
     }
 
-    private static ListOffsetsOptions createProbeOptions() {
-        return new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs((int) TIMEOUT.toMillis());
-    }
-
-    private KafkaFuture<Map<TopicPartition, Long>> requestOffsets(
-            Set<TopicPartition> partitions, OffsetSpec spec, ListOffsetsOptions options) {
+    private KafkaFuture<Map<TopicPartition, ListOffsetsResultInfo>> requestHighWatermarks(
+            Set<TopicPartition> partitions, ListOffsetsOptions options) {
         return admin.listOffsets(
-                        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)), options)
-                .all()
-                .thenApply(results -> results.entrySet().stream()
-                        .collect(Collectors.toMap(
-                                Map.Entry::getKey, result -> result.getValue().offset())));
+                        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())), options)
+                .all();
     }
 }
