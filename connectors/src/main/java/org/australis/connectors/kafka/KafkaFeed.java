@@ -428,6 +428,7 @@ final class KafkaFeed implements RowFeed {
             long boundaryAgeNanos = lastBoundary == Timestamps.BEGINNING
                     ? 0
                     : clockBoundary - Math.clamp(lastBoundary, 0, clockBoundary);
+            outages.recordBoundaryAge(boundaryAgeNanos, System.nanoTime());
             outages.recordOutage(start.availability().computeOutage(clockTime, boundaryAgeNanos), System.nanoTime());
         }
     }
@@ -435,7 +436,7 @@ final class KafkaFeed implements RowFeed {
     private void fetchRecords(long timeoutNanos) throws InterruptedException {
         readers.forEach((partition, reader) -> {
             reader.beginScanIfNeeded();
-            consumer.setPaused(partition, reader.hasEnded() || isFarAhead(reader) || reader.awaitsClockBoundary());
+            consumer.setPaused(partition, isPaused(reader));
         });
         ConsumerRecords<byte[], byte[]> records = consumer.pollRecords(timeoutNanos);
         consumer.verifyRecords(this::listLastRecords);
@@ -474,9 +475,11 @@ final class KafkaFeed implements RowFeed {
             ClockProbe result = clockProbe.resultNow();
             result.offsets().forEach((partition, offset) -> {
                 PartitionReader reader = Objects.requireNonNull(readers.get(partition));
-                if (result.isSuspended()) {
+                // The rows that have arrived during a suspension can extend it, also after the probe has ended.
+                boolean hasCheckedRows = isPaused(reader) || reader.hasCheckedSuspendedRows(offset);
+                if (result.isSuspended() || outages.isSuspended(System.nanoTime())) {
                     reader.addSuspendedBoundary(offset, result.boundary());
-                } else {
+                } else if (hasCheckedRows) {
                     needsCommit |= reader.offerClockBoundary(offset, result.boundary());
                 }
             });
@@ -528,6 +531,10 @@ final class KafkaFeed implements RowFeed {
                 .map(PartitionCheckpoint.LogEnd::lastRecord)
                 .ifPresent(last -> records.put(partition, last)));
         return records;
+    }
+
+    private boolean isPaused(PartitionReader reader) {
+        return reader.hasEnded() || isFarAhead(reader) || reader.awaitsClockBoundary();
     }
 
     private boolean isFarAhead(PartitionReader reader) {

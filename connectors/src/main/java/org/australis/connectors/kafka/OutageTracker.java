@@ -29,19 +29,34 @@ final class OutageTracker {
     /** The end of the last outage, or the start. */
     private long outageEndNanos;
 
+    /** When the clock could last set a boundary. A backlog that is not yet late has only the rows since then. */
+    private long backlogStartNanos;
+    /** The time after {@link #outageEndNanos} beyond which no backlog extends the suspension, besides the lag. */
+    private long catchUpLimitNanos = MAX_RECONNECT_NANOS;
+
     OutageTracker(long maxLagNanos, long nowNanos) {
         this.maxLagNanos = maxLagNanos;
         answerNanos = nowNanos;
         requestEndNanos = nowNanos;
         suspensionEndNanos = nowNanos + maxLagNanos;
         outageEndNanos = nowNanos;
+        backlogStartNanos = nowNanos;
+    }
+
+    /** Records that an earlier run has left the boundary {@code ageNanos} behind that of the clock. Call it before {@link #recordOutage}. */
+    synchronized void recordBoundaryAge(long ageNanos, long nowNanos) {
+        backlogStartNanos = nowNanos - Math.max(ageNanos, nowNanos - backlogStartNanos);
     }
 
     /** Records that an outage of up to {@code durationNanos} may have ended at {@code nowNanos}. */
     synchronized void recordOutage(long durationNanos, long nowNanos) {
         // An exponential backoff is at most as long as the outage.
-        extendSuspension(Math.min(durationNanos, MAX_RECONNECT_NANOS) + maxLagNanos, nowNanos);
+        long backoffNanos = Math.min(durationNanos, MAX_RECONNECT_NANOS);
+        extendSuspension(backoffNanos + maxLagNanos, nowNanos);
         outageEndNanos = nowNanos;
+        // At twice its live rate, a producer delivers the rows of the outage and of its backoff in as long again.
+        long backlogNanos = Math.max(durationNanos, nowNanos - backlogStartNanos);
+        catchUpLimitNanos = Math.max(MAX_RECONNECT_NANOS, backlogNanos + 2 * Math.min(backlogNanos, MAX_RECONNECT_NANOS));
     }
 
     /**
@@ -51,7 +66,7 @@ final class OutageTracker {
     synchronized void recordBacklogRow(long ageNanos, long nowNanos) {
         long elapsedNanos = nowNanos - outageEndNanos;
         if (ageNanos > elapsedNanos) {
-            long durationNanos = Math.min(elapsedNanos + MAX_BACKLOG_PAUSE_NANOS, MAX_RECONNECT_NANOS - elapsedNanos);
+            long durationNanos = Math.min(elapsedNanos + MAX_BACKLOG_PAUSE_NANOS, catchUpLimitNanos - elapsedNanos);
             extendSuspension(durationNanos + maxLagNanos, nowNanos);
         }
     }
@@ -73,7 +88,15 @@ final class OutageTracker {
         }
         hasInterruption = false;
         hasFailure = false;
-        return nowNanos - suspensionEndNanos >= 0;
+        if (isSuspended(nowNanos)) {
+            return false;
+        }
+        backlogStartNanos = nowNanos;
+        return true;
+    }
+
+    synchronized boolean isSuspended(long nowNanos) {
+        return nowNanos - suspensionEndNanos < 0;
     }
 
     /** Returns what a later run needs to continue. {@code clockTime} is the time at {@code nowNanos}. */

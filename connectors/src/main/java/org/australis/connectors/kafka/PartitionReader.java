@@ -3,17 +3,19 @@ package org.australis.connectors.kafka;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.australis.connectors.input.MessageConverter;
@@ -60,6 +62,10 @@ final class PartitionReader {
     private final Deque<ClockBoundary> suspendedBoundaries = new ArrayDeque<>();
 
     private final LongConsumer backlogListener;
+    /** Those that may still pass {@link #backlogListener} a row from before the offset of the last suspended boundary. */
+    private final List<CompletableFuture<?>> backlogChecks = new ArrayList<>();
+    /** That of the consumer after the last fetch, or -1. */
+    private long fetchPosition = -1;
 
     /** The records of a partition before {@code nextOffset}, after which a clock boundary may hold. */
     record PendingChunk(
@@ -124,6 +130,7 @@ final class PartitionReader {
 
     /** Takes the result of a fetch, after which the consumer has {@code position}. Returns the offset to seek to, if any. */
     OptionalLong submitFetch(List<ConsumerRecord<byte[], byte[]>> records, long position) {
+        fetchPosition = position;
         BacklogScan currentScan = scan;
         if (currentScan == null) {
             submitRecords(records);
@@ -220,6 +227,12 @@ final class PartitionReader {
         suspendedBoundaries.add(new ClockBoundary(offset, time));
     }
 
+    /** Returns whether the rows that have arrived during the suspension, before {@code highWatermark}, have been checked for a backlog. */
+    boolean hasCheckedSuspendedRows(long highWatermark) {
+        return suspendedBoundaries.isEmpty()
+                || (fetchPosition >= Math.min(suspendedBoundaries.getLast().offset(), highWatermark) && backlogChecks.stream().allMatch(CompletableFuture::isDone));
+    }
+
     /** Like {@link #offerClockBoundary}, for the knowledge that the records from {@code offset} on arrive after {@code time}. */
     boolean offerArrivalBound(long offset, long time) {
         return cursor.offerArrivalBound(
@@ -279,26 +292,33 @@ final class PartitionReader {
     private CompletableFuture<RowChunk> convertValues(List<byte[]> values, long[] offsets) {
         CompletableFuture<RowChunk> conversion =
                 CompletableFuture.supplyAsync(converter.prepareConversion(values, offsets));
-        ClockBoundary reached = null;
-        while (!suspendedBoundaries.isEmpty() && suspendedBoundaries.getFirst().offset() <= offsets[0]) {
-            reached = suspendedBoundaries.removeFirst();
+        NavigableMap<Long, Long> timesByOffset = new TreeMap<>();
+        while (!suspendedBoundaries.isEmpty() && suspendedBoundaries.getFirst().offset() <= offsets[offsets.length - 1]) {
+            ClockBoundary reached = suspendedBoundaries.removeFirst();
+            timesByOffset.put(reached.offset(), reached.time());
         }
-        if (reached == null) {
+        Map.Entry<Long, Long> last = timesByOffset.lastEntry();
+        if (last == null) {
             return conversion;
         }
-        suspendedBoundaries.addFirst(reached);
+        suspendedBoundaries.addFirst(new ClockBoundary(last.getKey(), last.getValue()));
         long fromTime = cursor.getBoundary();
-        long toTime = reached.time();
-        return conversion.thenApply(chunk -> {
-            Batch rows = chunk.getRows();
-            if (!rows.isEmpty()) {
-                Arrays.stream(rows.times(), 0, rows.rowCount())
-                        .filter(time -> fromTime <= time && time < toTime)
-                        .min()
-                        .ifPresent(backlogListener);
-            }
+        CompletableFuture<RowChunk> checkedConversion = conversion.thenApply(chunk -> {
+            IntStream.range(0, chunk.getRows().rowCount())
+                    .filter(row -> {
+                        Map.Entry<Long, Long> reached = timesByOffset.floorEntry(chunk.getLineNumber(row));
+                        return reached != null && fromTime <= chunk.getTime(row) && chunk.getTime(row) < reached.getValue();
+                    })
+                    .mapToLong(chunk::getTime)
+                    .min()
+                    .ifPresent(backlogListener);
             return chunk;
         });
+        backlogChecks.removeIf(CompletableFuture::isDone);
+        if (offsets[0] < suspendedBoundaries.getLast().offset()) {
+            backlogChecks.add(checkedConversion);
+        }
+        return checkedConversion;
     }
 
     /** Returns whether rows may be missing between the records before {@code fromOffset} and that at {@code toOffset}. */

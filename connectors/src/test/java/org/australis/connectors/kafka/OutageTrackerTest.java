@@ -79,6 +79,42 @@ class OutageTrackerTest {
         assertThat(second).isEqualTo(expectedSecond);
     }
 
+    /** The producer reconnects 100 s after an outage of 600 s, and needs 700 s at twice its live rate. */
+    @Test
+    void theClockWaitsForTheWholeBacklogOfALongOutage() {
+        long second = 600;
+        for (; !tracker.recordAnswer(second * Timestamps.SECOND); second++) {
+            long rowSecond = 2 * (second - 700);
+            if (0 <= rowSecond && rowSecond < second) {
+                tracker.recordBacklogRow((second - rowSecond) * Timestamps.SECOND, second * Timestamps.SECOND);
+            }
+        }
+        assertThat(second).isBetween(1400L, 1410L);
+    }
+
+    /** The rows of a producer whose clock has stopped never catch up. */
+    @ParameterizedTest
+    @CsvSource({"0, 125", "600, 845"})
+    void theAgeOfTheBoundaryLimitsTheWaitForABacklogAfterARestart(long ageSeconds, long expectedSecond) {
+        tracker.recordBoundaryAge(ageSeconds * Timestamps.SECOND, 0);
+        tracker.recordOutage(0, 0);
+        long second = 0;
+        for (; !tracker.recordAnswer(second * Timestamps.SECOND); second++) {
+            tracker.recordBacklogRow((second + 1) * Timestamps.SECOND, second * Timestamps.SECOND);
+        }
+        assertThat(second).isEqualTo(expectedSecond);
+    }
+
+    @Test
+    void theTimeBeforeAnOutageDoesNotRaiseTheLimitOfTheWaitForABacklog() {
+        assertThat(probeTwiceASecond(0, 1000, true)).isTrue();
+        long second = 1010;
+        for (; !tracker.recordAnswer(second * Timestamps.SECOND); second++) {
+            tracker.recordBacklogRow(second * Timestamps.SECOND, second * Timestamps.SECOND);
+        }
+        assertThat(second).isEqualTo(1010 + 120 + 5);
+    }
+
     /** The outage ends at second 10, and each second brings a row that is 7 s old. */
     @Test
     void rowsThatAlwaysExceedTheLagDoNotProlongTheSuspension() {

@@ -18,6 +18,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.stream.Gatherers;
@@ -105,6 +106,31 @@ class PartitionReaderTest {
             }
         }
         assertThat(backlogCount).hasValue(expectedCount);
+    }
+
+    /** One fetch has the records from before and after a suspended boundary at second 500, and only the row at offset 6 is its backlog. */
+    @Test
+    void aSuspensionIsCheckedOnlyOnceItsRecordsAreFetchedAndConverted() {
+        Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
+        List<Long> backlogTimes = new CopyOnWriteArrayList<>();
+        PartitionReader reader = createReader(createDeferringCursor(PartitionCheckpoint.createAt(0)), chunks, backlogTimes::add);
+        assertThat(reader.hasCheckedSuspendedRows(8)).isTrue();
+        reader.addSuspendedBoundary(5, 500 * Timestamps.SECOND);
+        reader.addSuspendedBoundary(8, 501 * Timestamps.SECOND);
+        assertThat(reader.hasCheckedSuspendedRows(8)).isFalse();
+
+        List<ConsumerRecord<byte[], byte[]>> records = LongStream.range(0, 7)
+                .mapToObj(offset -> createRecord(offset, 0, "{\"ts\":\"" + Instant.ofEpochSecond(offset == 5 ? 500 : 100 + offset) + "\"}", 0))
+                .toList();
+        assertThat(reader.submitFetch(records, 7)).isEmpty();
+        assertThat(chunks.remove().takeRows(_ -> {}).rowCount()).isEqualTo(7);
+
+        assertThat(backlogTimes).containsExactly(106 * Timestamps.SECOND);
+        assertThat(reader.hasCheckedSuspendedRows(8)).isFalse();
+        // A truncation has lowered the high watermark.
+        assertThat(reader.hasCheckedSuspendedRows(7)).isTrue();
+        assertThat(reader.submitFetch(List.of(), 8)).isEmpty();
+        assertThat(reader.hasCheckedSuspendedRows(20)).isTrue();
     }
 
     /** Each run may scan ahead, with or without a suspended clock, and is killed at a random fetch. */
