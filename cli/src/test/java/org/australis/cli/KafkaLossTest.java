@@ -499,7 +499,7 @@ class KafkaLossTest extends SingleNodeFixture {
             });
             sendValues(name, formatJson(2, 1), formatJson(3, 1), formatJson(4, 1), "#end " + formatTime(5));
             agent.sendSignal("CONT");
-            assertThat(agent.waitForOutput("(?s)no longer has the records|acknowledged 4|(cannot verify.*?){5}")
+            assertThat(agent.waitForOutput("no longer has the records|acknowledged 4")
                             .group())
                     .isEqualTo(losesRecords ? "no longer has the records" : "acknowledged 4");
         }

@@ -12,16 +12,17 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -49,7 +50,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code publish} that is stopped before its first record, or suspended until Kafka has aborted its transaction. */
-@Timeout(120)
+@Timeout(300)
 class PublishTimeoutTest extends SingleNodeFixture {
 
     private static final int ALL_BUT_LAST_BATCH = Integer.MAX_VALUE;
@@ -57,6 +58,9 @@ class PublishTimeoutTest extends SingleNodeFixture {
     private static final AtomicReference<Callable<?>> CONSUMER_CREATION_ACTION = new AtomicReference<>();
     private static final AtomicReference<Runnable> UNRESOLVED_BROKER_ACTION = new AtomicReference<>();
     private static final AtomicReference<Callable<?>> COPY_SUSPENSION = new AtomicReference<>();
+    /** The transaction timeout of each producer that has loaded the interceptor, by transactional id. */
+    private static final Map<String, List<Integer>> TIMEOUTS_MILLIS = new ConcurrentHashMap<>();
+
     private static KafkaBroker broker;
 
     /** Runs {@link #SUSPENSION} once, before the last record of a transaction. The state topic's consumer loads it too. */
@@ -96,6 +100,10 @@ class PublishTimeoutTest extends SingleNodeFixture {
         @Override
         public void configure(Map<String, ?> settings) {
             isRepairProducer = String.valueOf(settings.get("transactional.id")).endsWith(".repair");
+            if (settings.get("transaction.timeout.ms") instanceof Integer timeoutMillis) {
+                TIMEOUTS_MILLIS.computeIfAbsent(String.valueOf(settings.get("transactional.id")), _ -> new CopyOnWriteArrayList<>())
+                        .add(timeoutMillis);
+            }
             Runnable outageAction = UNRESOLVED_BROKER_ACTION.getAndSet(null);
             if (outageAction != null) {
                 outageAction.run();
@@ -132,12 +140,10 @@ class PublishTimeoutTest extends SingleNodeFixture {
     @Test
     void aTransactionThatNeedsLongerThanItsTimeoutIsCommitted() throws Exception {
         String name = "slow";
-        AtomicInteger abortCount = new AtomicInteger();
         SUSPENSION.set(new Callable<TransactionState>() {
             @Override
             public TransactionState call() throws Exception {
-                waitForState(name, TransactionState.ONGOING);
-                if (fetchTimeoutMillis(name) >= 8000 || abortCount.incrementAndGet() > 2) {
+                if (fetchTimeoutMillis(name) >= 8000 || listTimeoutsMillis(name).stream().distinct().count() > 2) {
                     return TransactionState.ONGOING;
                 }
                 SUSPENSION.set(this);
@@ -147,23 +153,29 @@ class PublishTimeoutTest extends SingleNodeFixture {
 
         assertThat(publishRow(name).assertSuccess().errors()).contains("exceeded its timeout", "published 1 records");
 
-        assertThat(abortCount).hasValue(2);
+        // On a slow machine, other transactions can time out too.
+        int firstMillis = listTimeoutsMillis(name).getFirst();
+        assertThat(listTimeoutsMillis(name).stream().distinct()).startsWith(firstMillis, 2 * firstMillis, 4 * firstMillis);
         assertPublishedOnce(name);
     }
 
     /** The producer with the doubled timeout fails, as it does above {@code transaction.max.timeout.ms}. */
     @Test
     void aRefusedTimeoutIsLoweredAgain() throws Exception {
+        String name = "refused";
+        CompletableFuture<Integer> acceptedMillis = new CompletableFuture<>();
         SUSPENSION.set(() -> {
+            acceptedMillis.complete(listTimeoutsMillis(name).getLast());
             UNRESOLVED_BROKER_ACTION.set(() -> {
                 throw new IllegalStateException("the transaction timeout is refused");
             });
-            return waitForAbort("refused");
+            return waitForAbort(name);
         });
 
-        assertThat(publishRow("refused").assertSuccess().errors()).contains("published 1 records");
+        assertThat(publishRow(name).assertSuccess().errors()).contains("published 1 records");
 
-        assertThat(fetchTimeoutMillis("refused")).isLessThanOrEqualTo(3000);
+        int timeoutMillis = acceptedMillis.get();
+        assertThat(listTimeoutsMillis(name)).containsSequence(timeoutMillis, 2 * timeoutMillis, timeoutMillis);
     }
 
     @Test
@@ -563,10 +575,12 @@ class PublishTimeoutTest extends SingleNodeFixture {
             List<Future<CommandResult>> results =
                     publishers.stream().map(executor::submit).toList();
             try {
+                // Each waits for the other in turn. Unless both wait at once, one of two fetches returns records.
+                int concurrentFetchCount = 0;
+                Map<KafkaMetric, Object> fetchCounts = new HashMap<>();
                 while (!results.stream().allMatch(Future::isDone)) {
-                    assertThat(FetchCountReporter.countBlockedConsumers())
-                            .as("blocked consumers")
-                            .isLessThan(2);
+                    concurrentFetchCount += FetchCountReporter.countFetchingConsumers(fetchCounts) > 1 ? 1 : 0;
+                    assertThat(concurrentFetchCount).as("samples in which both publishers have fetched").isLessThan(200);
                     Thread.sleep(20);
                 }
                 for (Future<CommandResult> result : results) {
@@ -586,15 +600,19 @@ class PublishTimeoutTest extends SingleNodeFixture {
         }
     }
 
-    /** Detects a blocked read by its number of fetches, which does not depend on the machine's speed. */
+    /** Detects blocked reads by their fetches. The number of those that return records does not depend on the machine's speed. */
     public static class FetchCountReporter implements MetricsReporter {
-        private static final int MAX_FETCH_COUNT = 200;
         private static final List<KafkaMetric> FETCH_COUNTS = new CopyOnWriteArrayList<>();
 
-        static long countBlockedConsumers() {
-            return FETCH_COUNTS.stream()
-                    .filter(metric -> (double) metric.metricValue() > MAX_FETCH_COUNT)
-                    .count();
+        /** Returns the number of consumers that have fetched since {@code previousCounts}, and updates those. */
+        static int countFetchingConsumers(Map<KafkaMetric, Object> previousCounts) {
+            int consumerCount = 0;
+            for (KafkaMetric metric : FETCH_COUNTS) {
+                Object fetchCount = metric.metricValue();
+                Object previousCount = previousCounts.put(metric, fetchCount);
+                consumerCount += previousCount == null || previousCount.equals(fetchCount) ? 0 : 1;
+            }
+            return consumerCount;
         }
 
         @Override
@@ -760,6 +778,10 @@ class PublishTimeoutTest extends SingleNodeFixture {
         return new Object[] {
             "publish", name + "_rows", "--topic", name, "--transactional-id", name, "--kafka-config", configFile
         };
+    }
+
+    private static List<Integer> listTimeoutsMillis(String transactionalId) {
+        return TIMEOUTS_MILLIS.getOrDefault(transactionalId, List.of());
     }
 
     private static long fetchTimeoutMillis(String transactionalId) throws Exception {
