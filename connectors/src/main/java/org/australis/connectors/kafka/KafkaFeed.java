@@ -439,7 +439,7 @@ final class KafkaFeed implements RowFeed {
             consumer.setPaused(partition, isPaused(reader));
         });
         ConsumerRecords<byte[], byte[]> records = consumer.pollRecords(timeoutNanos);
-        consumer.verifyRecords(this::listLastRecords);
+        consumer.verifyRecords(this::listFetchEnds);
         readers.forEach((partition, reader) -> reader.requireNoReplacedRecord(records.records(partition)));
         if (cleanupPolicy == CleanupPolicy.HIDDEN) {
             try {
@@ -525,12 +525,11 @@ final class KafkaFeed implements RowFeed {
         }
     }
 
-    private Map<TopicPartition, RecordFingerprint> listLastRecords() {
-        Map<TopicPartition, RecordFingerprint> records = new HashMap<>();
+    private Map<TopicPartition, PartitionCheckpoint.LogEnd> listFetchEnds() {
+        Map<TopicPartition, PartitionCheckpoint.LogEnd> ends = new HashMap<>();
         readers.forEach((partition, reader) -> Optional.ofNullable(reader.cursor.getFetchEnd())
-                .map(PartitionCheckpoint.LogEnd::lastRecord)
-                .ifPresent(last -> records.put(partition, last)));
-        return records;
+                .ifPresent(end -> ends.put(partition, end)));
+        return ends;
     }
 
     private boolean isPaused(PartitionReader reader) {

@@ -70,11 +70,23 @@ final class LogValidator implements AutoCloseable {
             TopicPartition partition, PartitionCheckpoint.LogEnd end, long firstOffset, long resumeOffset)
             throws InterruptedException {
         Divergence truncation = findTruncation(partition, end, firstOffset, resumeOffset);
+        if (truncation == null) {
+            return hasReplacedMarker(partition, end) ? new Divergence(Math.min(resumeOffset, end.offset()), end.offset()) : null;
+        }
         // A transaction whose commit marker is truncated may be aborted, which also removes its earlier records.
         // The broker forgets an idle producer, but the log keeps the offsets of its transactions.
-        return truncation != null && (probe.hasTransactionalProducer(Set.of(partition)) || lacksCommittedRecord(partition, Math.max(firstOffset, resumeOffset), truncation.minOffset()))
+        long startOffset = Math.clamp(resumeOffset, firstOffset, Math.max(firstOffset, truncation.minOffset()));
+        return probe.hasTransactionalProducer(Set.of(partition)) || !hasCommittedRecords(partition, startOffset, truncation.minOffset(), truncation.minOffset() - startOffset)
                 ? new Divergence(Math.min(resumeOffset, truncation.minOffset()), truncation.maxOffset())
                 : truncation;
+    }
+
+    /** Returns whether a transaction before {@code end} has another outcome than at its fetch, although no record after it shows that. */
+    boolean hasReplacedMarker(TopicPartition partition, PartitionCheckpoint.LogEnd end) {
+        PartitionCheckpoint.RecordCount expected = end.recordCount();
+        return expected != null
+                && expected.firstOffset() >= Objects.requireNonNull(openRecordConsumer().beginningOffsets(List.of(partition)).get(partition))
+                && !hasCommittedRecords(partition, expected.firstOffset(), end.offset(), expected.count());
     }
 
     private @Nullable Divergence findTruncation(
@@ -108,31 +120,25 @@ final class LogValidator implements AutoCloseable {
         return new Divergence(Math.min(resumeOffset, maxOffset), maxOffset);
     }
 
-    /** Returns whether an offset from {@code startOffset} to before {@code endOffset} has no committed record, or is behind an open transaction. */
-    private boolean lacksCommittedRecord(TopicPartition partition, long startOffset, long endOffset) {
+    /** Returns whether the offsets from {@code startOffset} to before {@code endOffset} have {@code expectedCount} committed records, and no open transaction. */
+    private boolean hasCommittedRecords(TopicPartition partition, long startOffset, long endOffset, long expectedCount) {
         if (startOffset >= endOffset) {
-            return false;
+            return true;
         }
         // The epoch consumer may have been given an epoch that the leader has never had.
         try (Consumer<byte[], byte[]> consumer = committedConsumerFactory.get()) {
             consumer.assign(List.of(partition));
             consumer.seek(partition, startOffset);
-            long expectedOffset = startOffset;
-            while (true) {
+            long recordCount = 0;
+            while (consumer.position(partition) < endOffset) {
                 List<ConsumerRecord<byte[], byte[]>> records = consumer.poll(POLL_TIMEOUT).records(partition);
-                for (ConsumerRecord<byte[], byte[]> record : records) {
-                    if (record.offset() != expectedOffset) {
-                        return true;
-                    } else if (++expectedOffset == endOffset) {
-                        return false;
-                    }
-                }
+                recordCount += records.stream().filter(record -> record.offset() < endOffset).count();
                 // The request for the last stable offset also ends the wait with a timeout if the leader does not answer.
-                if (records.isEmpty() && (consumer.position(partition) > expectedOffset
-                        || Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition)) < endOffset)) {
-                    return true;
+                if (records.isEmpty() && Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition)) < endOffset) {
+                    return false;
                 }
             }
+            return recordCount == expectedCount;
         }
     }
 

@@ -60,10 +60,14 @@ record PartitionCheckpoint(
     /** The first fetched record of a leader epoch. */
     record EpochStart(int leaderEpoch, RecordFingerprint firstRecord) {}
 
+    /** The number of committed records from {@code firstOffset} to a {@link LogEnd}. */
+    record RecordCount(long firstOffset, long count) {}
+
     /**
      * The offset after a batch of records, and the leader epoch of that batch. Only the state of a machine has the fingerprints.
      *
      * @param epochStarts those of the latest fetched epochs, in order
+     * @param recordCount null unless {@code leaderEpoch} has no fetched record. It then has markers of transactions, which have no fingerprint.
      */
     record LogEnd(
             long offset,
@@ -73,15 +77,18 @@ record PartitionCheckpoint(
             RecordFingerprint lastRecord,
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-            List<EpochStart> epochStarts) {
+            List<EpochStart> epochStarts,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            RecordCount recordCount) {
         private static final int MAX_EPOCH_COUNT = 4;
 
         static LogEnd createAt(long offset, int leaderEpoch) {
-            return new LogEnd(offset, leaderEpoch, null, List.of());
+            return new LogEnd(offset, leaderEpoch, null, List.of(), null);
         }
 
-        /** Returns the end after a fetch of {@code records}, some of which may have been fetched before. */
-        LogEnd addRecords(long nextOffset, int nextEpoch, List<ConsumerRecord<byte[], byte[]>> records) {
+        /** Returns the end after a fetch of {@code records}, some of which may have been fetched before. {@code count} includes them. */
+        LogEnd addRecords(long nextOffset, int nextEpoch, List<ConsumerRecord<byte[], byte[]>> records, RecordCount count) {
             List<EpochStart> starts = new ArrayList<>(epochStarts);
             for (ConsumerRecord<byte[], byte[]> record : records) {
                 int epoch = record.leaderEpoch().orElse(nextEpoch);
@@ -93,11 +100,12 @@ record PartitionCheckpoint(
                     nextOffset,
                     nextEpoch,
                     records.isEmpty() ? lastRecord : RecordFingerprint.fromRecord(records.getLast()),
-                    List.copyOf(starts.subList(Math.max(0, starts.size() - MAX_EPOCH_COUNT), starts.size())));
+                    List.copyOf(starts.subList(Math.max(0, starts.size() - MAX_EPOCH_COUNT), starts.size())),
+                    !starts.isEmpty() && nextEpoch > starts.getLast().leaderEpoch() ? count : null);
         }
 
         LogEnd removeFingerprints() {
-            return createAt(offset, leaderEpoch);
+            return new LogEnd(offset, leaderEpoch, null, List.of(), recordCount);
         }
 
         boolean isAfter(@Nullable LogEnd other) {

@@ -58,6 +58,7 @@ final class PartitionCursor {
     private long boundaryOffset;
 
     private PartitionCheckpoint.@Nullable LogEnd fetchEnd;
+    private final FetchCounter fetchCounter;
 
     PartitionCursor(DisorderFilter filter, PartitionCheckpoint start) {
         this.filter = filter;
@@ -70,6 +71,7 @@ final class PartitionCursor {
         acknowledgedPosition = start.position();
         offset = acknowledgedPosition.offset();
         boundaryOffset = offset;
+        fetchCounter = new FetchCounter(offset);
         filter.restoreTimes(acknowledgedPosition.latestTime(), acknowledgedPosition.boundary());
     }
 
@@ -116,10 +118,11 @@ final class PartitionCursor {
 
     /** Records the position of the consumer after a fetch of {@code records}. */
     void recordFetch(OffsetAndMetadata next, List<ConsumerRecord<byte[], byte[]>> records) {
+        fetchCounter.addFetch(next.offset(), records);
         if (next.leaderEpoch().isPresent() && (fetchEnd == null || next.offset() > fetchEnd.offset())) {
             int epoch = next.leaderEpoch().get();
             fetchEnd = (fetchEnd == null ? PartitionCheckpoint.LogEnd.createAt(0, epoch) : fetchEnd)
-                    .addRecords(next.offset(), epoch, records);
+                    .addRecords(next.offset(), epoch, records, fetchCounter.getRecordCount());
         }
     }
 
@@ -258,6 +261,7 @@ final class PartitionCursor {
         }
         losses = hasOpenLoss ? losses : losses.removePassed(lastLossOffset, acknowledgedPosition.offset());
         arrivals = arrivals.removePassed(acknowledgedPosition.offset());
+        fetchCounter.removePassed(acknowledgedPosition.offset());
         appliedClockBoundaries.removeIf(boundary -> boundary.time() <= time);
         return new PartitionCheckpoint(
                 acknowledgedPosition,

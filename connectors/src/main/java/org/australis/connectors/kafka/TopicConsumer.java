@@ -198,10 +198,10 @@ final class TopicConsumer implements AutoCloseable {
     }
 
     /**
-     * Throws if a broker has lost one of {@code lastRecords}. Call it after each poll, before its records count. A broker that is restored
+     * Throws if a broker has lost the records before one of {@code fetchEnds}. Call it after each poll, before its records count. A broker that is restored
      * from a copy keeps its leader epoch, so only a new connection shows that it may have changed. It waits while Kafka does not answer.
      */
-    void verifyRecords(Supplier<Map<TopicPartition, RecordFingerprint>> lastRecords) throws InterruptedException {
+    void verifyRecords(Supplier<Map<TopicPartition, PartitionCheckpoint.LogEnd>> fetchEnds) throws InterruptedException {
         Object count = connectionCount.metricValue();
         if (count.equals(verifiedConnectionCount)) {
             return;
@@ -218,7 +218,7 @@ final class TopicConsumer implements AutoCloseable {
                         replaceConsumers(input.settings().addBrokers(leaders));
                     }
                 }
-                Map<TopicPartition, Long> lostOffsets = verifier.findLostRecords(lastRecords.get());
+                Map<TopicPartition, Long> lostOffsets = findLostOffsets(fetchEnds.get());
                 if (!lostOffsets.isEmpty()) {
                     throw new AustralisException(AustralisException.Code.NOT_FOUND, describeLoss(lostOffsets));
                 }
@@ -229,6 +229,18 @@ final class TopicConsumer implements AutoCloseable {
                 input.messages().accept("cannot verify the fetched records: " + exception.getMessage() + "; retrying");
             }
         }
+    }
+
+    private Map<TopicPartition, Long> findLostOffsets(Map<TopicPartition, PartitionCheckpoint.LogEnd> fetchEnds) throws InterruptedException {
+        Map<TopicPartition, RecordFingerprint> lastRecords = new HashMap<>();
+        fetchEnds.forEach((partition, end) -> Optional.ofNullable(end.lastRecord()).ifPresent(last -> lastRecords.put(partition, last)));
+        Map<TopicPartition, Long> lostOffsets = new HashMap<>(verifier.findLostRecords(lastRecords));
+        fetchEnds.forEach((partition, end) -> {
+            if (lostOffsets.isEmpty() && verifier.hasReplacedMarker(partition, end)) {
+                lostOffsets.put(partition, end.offset() - 1);
+            }
+        });
+        return lostOffsets;
     }
 
     /** A consumer ignores a leader whose epoch is before one that it has seen, as after a restore. An admin client does not. */

@@ -62,6 +62,30 @@ class LogValidatorTest {
                 .isEqualTo(LogValidator.Divergence.createAt(COPY_END_OFFSET));
     }
 
+    /** The last offset had a commit marker, which began epoch 1. The restored broker has written an abort marker there, or none yet. */
+    @ParameterizedTest
+    @CsvSource({"false, 16, false", "true, 16, true", "false, 10, true"})
+    void aMarkerWithoutLaterRecordsIsVerifiedByTheNumberOfRecords(boolean isAborted, long lastStableOffset, boolean isLossExpected) throws InterruptedException {
+        long markerOffset = COPY_END_OFFSET - 1;
+        FetchCounter counter = new FetchCounter(0);
+        counter.addFetch(4, createRecords(0, 4));
+        counter.addFetch(8, createRecords(4, 8));
+        counter.removePassed(RESUME_OFFSET);
+        counter.addFetch(6, createRecords(5, 6));
+        counter.addFetch(COPY_END_OFFSET, createRecords(6, markerOffset));
+        PartitionCheckpoint.LogEnd fetchEnd = PartitionCheckpoint.LogEnd.createAt(0, 0)
+                .addRecords(COPY_END_OFFSET, 1, createRecords(6, markerOffset), counter.getRecordCount());
+        Set<Long> skippedOffsets = isAborted ? Set.of(10L, 11L, markerOffset) : Set.of(markerOffset);
+        try (LogValidator validator = new LogValidator(
+                () -> new RestoredLogConsumer(skippedOffsets, lastStableOffset),
+                () -> new RestoredLogConsumer(Set.of(markerOffset), COPY_END_OFFSET),
+                _ -> true,
+                () -> false)) {
+            assertThat(validator.findDivergence(PARTITION, fetchEnd.removeFingerprints(), 0, RESUME_OFFSET))
+                    .isEqualTo(isLossExpected ? new LogValidator.Divergence(RESUME_OFFSET, COPY_END_OFFSET) : null);
+        }
+    }
+
     /** Without compaction, the offset has the marker of a transaction, also if the broker has forgotten its producer. */
     @ParameterizedTest
     @CsvSource({"false, false, 1", "true, true, 1", "true, false, 0"})
@@ -83,9 +107,7 @@ class LogValidatorTest {
                 .addRecords(
                         FETCH_END_OFFSET,
                         0,
-                        LongStream.range(0, FETCH_END_OFFSET)
-                                .mapToObj(LogValidatorTest::createRecord)
-                                .toList());
+                        createRecords(0, FETCH_END_OFFSET), new PartitionCheckpoint.RecordCount(0, FETCH_END_OFFSET));
         try (LogValidator validator = new LogValidator(
                 () -> new RestoredLogConsumer(abortedOffsets, stableOffset),
                 () -> new RestoredLogConsumer(Set.of(), COPY_END_OFFSET),
@@ -93,6 +115,10 @@ class LogValidatorTest {
                 () -> false)) {
             return Objects.requireNonNull(validator.findDivergence(PARTITION, fetchEnd, 0, RESUME_OFFSET));
         }
+    }
+
+    private static List<ConsumerRecord<byte[], byte[]>> createRecords(long startOffset, long endOffset) {
+        return LongStream.range(startOffset, endOffset).mapToObj(LogValidatorTest::createRecord).toList();
     }
 
     private static ConsumerRecord<byte[], byte[]> createRecord(long offset) {
