@@ -101,7 +101,9 @@ class PublishTimeoutTest extends SingleNodeFixture {
         public void configure(Map<String, ?> settings) {
             isRepairProducer = String.valueOf(settings.get("transactional.id")).endsWith(".repair");
             if (settings.get("transaction.timeout.ms") instanceof Integer timeoutMillis) {
-                TIMEOUTS_MILLIS.computeIfAbsent(String.valueOf(settings.get("transactional.id")), _ -> new CopyOnWriteArrayList<>())
+                TIMEOUTS_MILLIS
+                        .computeIfAbsent(
+                                String.valueOf(settings.get("transactional.id")), _ -> new CopyOnWriteArrayList<>())
                         .add(timeoutMillis);
             }
             Runnable outageAction = UNRESOLVED_BROKER_ACTION.getAndSet(null);
@@ -143,7 +145,8 @@ class PublishTimeoutTest extends SingleNodeFixture {
         SUSPENSION.set(new Callable<TransactionState>() {
             @Override
             public TransactionState call() throws Exception {
-                if (fetchTimeoutMillis(name) >= 8000 || listTimeoutsMillis(name).stream().distinct().count() > 2) {
+                if (fetchTimeoutMillis(name) >= 8000
+                        || listTimeoutsMillis(name).stream().distinct().count() > 2) {
                     return TransactionState.ONGOING;
                 }
                 SUSPENSION.set(this);
@@ -155,7 +158,8 @@ class PublishTimeoutTest extends SingleNodeFixture {
 
         // On a slow machine, other transactions can time out too.
         int firstMillis = listTimeoutsMillis(name).getFirst();
-        assertThat(listTimeoutsMillis(name).stream().distinct()).startsWith(firstMillis, 2 * firstMillis, 4 * firstMillis);
+        assertThat(listTimeoutsMillis(name).stream().distinct())
+                .startsWith(firstMillis, 2 * firstMillis, 4 * firstMillis);
         assertPublishedOnce(name);
     }
 
@@ -580,7 +584,9 @@ class PublishTimeoutTest extends SingleNodeFixture {
                 Map<KafkaMetric, Object> fetchCounts = new HashMap<>();
                 while (!results.stream().allMatch(Future::isDone)) {
                     concurrentFetchCount += FetchCountReporter.countFetchingConsumers(fetchCounts) > 1 ? 1 : 0;
-                    assertThat(concurrentFetchCount).as("samples in which both publishers have fetched").isLessThan(200);
+                    assertThat(concurrentFetchCount)
+                            .as("samples in which both publishers have fetched")
+                            .isLessThan(200);
                     Thread.sleep(20);
                 }
                 for (Future<CommandResult> result : results) {

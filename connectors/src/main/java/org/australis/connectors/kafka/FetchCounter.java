@@ -23,7 +23,9 @@ final class FetchCounter {
     void addFetch(long nextOffset, List<ConsumerRecord<byte[], byte[]>> records) {
         Sample last = getLastSample();
         if (nextOffset > last.offset()) {
-            long newCount = records.stream().filter(record -> record.offset() >= last.offset()).count();
+            long newCount = records.stream()
+                    .filter(record -> record.offset() >= last.offset())
+                    .count();
             samples.add(new Sample(nextOffset, last.recordCount() + newCount));
         }
     }
@@ -35,7 +37,8 @@ final class FetchCounter {
     }
 
     PartitionCheckpoint.RecordCount getRecordCount() {
-        return new PartitionCheckpoint.RecordCount(first.offset(), getLastSample().recordCount() - first.recordCount());
+        return new PartitionCheckpoint.RecordCount(
+                first.offset(), getLastSample().recordCount() - first.recordCount());
     }
 
     private Sample getLastSample() {

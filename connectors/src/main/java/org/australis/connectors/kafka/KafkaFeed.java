@@ -122,9 +122,11 @@ final class KafkaFeed implements RowFeed {
         this.converters = converters;
         this.filters = filters;
         probe = new TopicProbe(input);
-        consumer = new TopicConsumer(input, probe, () -> cleanupPolicy == CleanupPolicy.COMPACT || evidence.wasCompacted(topicId));
+        consumer = new TopicConsumer(
+                input, probe, () -> cleanupPolicy == CleanupPolicy.COMPACT || evidence.wasCompacted(topicId));
         clockTopicProbe = input.boundaries().maxLagNanos() == null ? probe : probe.openSeparateClient();
-        logEndProbe = new LogEndProbe(leaders -> input.settings().addBrokers(leaders).createResettingConsumer());
+        logEndProbe =
+                new LogEndProbe(leaders -> input.settings().addBrokers(leaders).createResettingConsumer());
         replication = new ReplicationMonitor(logEndProbe::fetchLogEnds);
         outages =
                 new OutageTracker(Objects.requireNonNullElse(input.boundaries().maxLagNanos(), 0L), System.nanoTime());
@@ -491,8 +493,7 @@ final class KafkaFeed implements RowFeed {
                 && System.nanoTime() - clockNanos >= CLOCK_INTERVAL_NANOS) {
             Set<TopicPartition> partitions = Set.copyOf(readers.keySet());
             clockProbe = CompletableFuture.supplyAsync(
-                    () -> probeClock(partitions),
-                    Thread.ofPlatform().daemon().name("kafka-probe")::start);
+                    () -> probeClock(partitions), Thread.ofPlatform().daemon().name("kafka-probe")::start);
         }
     }
 
@@ -501,7 +502,8 @@ final class KafkaFeed implements RowFeed {
             // The interval since the previous request is no part of the next one's duration.
             outages.recordRequest(true, System.nanoTime());
             long clockBoundary = input.boundaries().computeClockBoundary();
-            Map<TopicPartition, ListOffsetsResultInfo> watermarks = clockTopicProbe.probeHighWatermarksAndEpochs(partitions);
+            Map<TopicPartition, ListOffsetsResultInfo> watermarks =
+                    clockTopicProbe.probeHighWatermarksAndEpochs(partitions);
             Map<TopicPartition, Long> offsets = new HashMap<>(TopicProbe.extractOffsets(watermarks));
             outages.recordRequest(!offsets.isEmpty(), System.nanoTime());
             TopicDescription topic = offsets.isEmpty()
@@ -527,8 +529,8 @@ final class KafkaFeed implements RowFeed {
 
     private Map<TopicPartition, PartitionCheckpoint.LogEnd> listFetchEnds() {
         Map<TopicPartition, PartitionCheckpoint.LogEnd> ends = new HashMap<>();
-        readers.forEach((partition, reader) -> Optional.ofNullable(reader.cursor.getFetchEnd())
-                .ifPresent(end -> ends.put(partition, end)));
+        readers.forEach((partition, reader) ->
+                Optional.ofNullable(reader.cursor.getFetchEnd()).ifPresent(end -> ends.put(partition, end)));
         return ends;
     }
 

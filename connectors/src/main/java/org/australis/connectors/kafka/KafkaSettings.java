@@ -101,7 +101,8 @@ public final class KafkaSettings {
         return createConsumer(null, "read_uncommitted", "latest");
     }
 
-    private KafkaConsumer<byte[], byte[]> createConsumer(@Nullable String group, String isolationLevel, String resetPolicy) {
+    private KafkaConsumer<byte[], byte[]> createConsumer(
+            @Nullable String group, String isolationLevel, String resetPolicy) {
         Map<String, Object> config = new HashMap<>(properties);
         config.compute("group.id", (_, _) -> group);
         config.putAll(Map.of(

@@ -39,7 +39,8 @@ final class LogEndProbe implements AutoCloseable {
      *
      * @throws TimeoutException if a leader does not answer
      */
-    synchronized Map<TopicPartition, Long> fetchLogEnds(TopicDescription topic, Map<TopicPartition, Integer> leaderEpochs) {
+    synchronized Map<TopicPartition, Long> fetchLogEnds(
+            TopicDescription topic, Map<TopicPartition, Integer> leaderEpochs) {
         Map<TopicPartition, Long> logEnds = new HashMap<>();
         if (leaderEpochs.isEmpty() || isClosed) {
             return logEnds;
@@ -58,7 +59,9 @@ final class LogEndProbe implements AutoCloseable {
             leaderEpochs.forEach((partition, epoch) ->
                     openConsumer.seek(partition, new OffsetAndMetadata(UNREACHABLE_OFFSET, Optional.of(epoch), "")));
             // The first call requests all partitions.
-            leaderEpochs.keySet().forEach(partition -> logEnds.put(partition, openConsumer.position(partition, VALIDATION_TIMEOUT)));
+            leaderEpochs
+                    .keySet()
+                    .forEach(partition -> logEnds.put(partition, openConsumer.position(partition, VALIDATION_TIMEOUT)));
         } catch (TimeoutException exception) {
             // A consumer ignores a leader whose epoch is before one that it has seen, as after a restore.
             closeConsumer();

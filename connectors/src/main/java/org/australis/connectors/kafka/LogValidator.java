@@ -50,13 +50,18 @@ final class LogValidator implements AutoCloseable {
     private @Nullable Consumer<byte[], byte[]> recordConsumer;
 
     LogValidator(KafkaSettings settings, TopicProbe probe, BooleanSupplier wasCompacted) {
-        this(() -> settings.createConsumer(null), settings::createUncommittedConsumer, probe::hasTransactionalProducer, wasCompacted);
+        this(
+                () -> settings.createConsumer(null),
+                settings::createUncommittedConsumer,
+                probe::hasTransactionalProducer,
+                wasCompacted);
     }
 
     LogValidator(
             Supplier<Consumer<byte[], byte[]>> committedConsumerFactory,
             Supplier<Consumer<byte[], byte[]>> recordConsumerFactory,
-            ProducerProbe probe, BooleanSupplier wasCompacted) {
+            ProducerProbe probe,
+            BooleanSupplier wasCompacted) {
         epochConsumer = committedConsumerFactory.get();
         this.committedConsumerFactory = committedConsumerFactory;
         this.wasCompacted = wasCompacted;
@@ -71,12 +76,16 @@ final class LogValidator implements AutoCloseable {
             throws InterruptedException {
         Divergence truncation = findTruncation(partition, end, firstOffset, resumeOffset);
         if (truncation == null) {
-            return hasReplacedMarker(partition, end) ? new Divergence(Math.min(resumeOffset, end.offset()), end.offset()) : null;
+            return hasReplacedMarker(partition, end)
+                    ? new Divergence(Math.min(resumeOffset, end.offset()), end.offset())
+                    : null;
         }
         // A transaction whose commit marker is truncated may be aborted, which also removes its earlier records.
         // The broker forgets an idle producer, but the log keeps the offsets of its transactions.
         long startOffset = Math.clamp(resumeOffset, firstOffset, Math.max(firstOffset, truncation.minOffset()));
-        return probe.hasTransactionalProducer(Set.of(partition)) || !hasCommittedRecords(partition, startOffset, truncation.minOffset(), truncation.minOffset() - startOffset)
+        return probe.hasTransactionalProducer(Set.of(partition))
+                        || !hasCommittedRecords(
+                                partition, startOffset, truncation.minOffset(), truncation.minOffset() - startOffset)
                 ? new Divergence(Math.min(resumeOffset, truncation.minOffset()), truncation.maxOffset())
                 : truncation;
     }
@@ -85,7 +94,10 @@ final class LogValidator implements AutoCloseable {
     boolean hasReplacedMarker(TopicPartition partition, PartitionCheckpoint.LogEnd end) {
         PartitionCheckpoint.RecordCount expected = end.recordCount();
         return expected != null
-                && expected.firstOffset() >= Objects.requireNonNull(openRecordConsumer().beginningOffsets(List.of(partition)).get(partition))
+                && expected.firstOffset()
+                        >= Objects.requireNonNull(openRecordConsumer()
+                                .beginningOffsets(List.of(partition))
+                                .get(partition))
                 && !hasCommittedRecords(partition, expected.firstOffset(), end.offset(), expected.count());
     }
 
@@ -121,7 +133,8 @@ final class LogValidator implements AutoCloseable {
     }
 
     /** Returns whether the offsets from {@code startOffset} to before {@code endOffset} have {@code expectedCount} committed records, and no open transaction. */
-    private boolean hasCommittedRecords(TopicPartition partition, long startOffset, long endOffset, long expectedCount) {
+    private boolean hasCommittedRecords(
+            TopicPartition partition, long startOffset, long endOffset, long expectedCount) {
         if (startOffset >= endOffset) {
             return true;
         }
@@ -131,10 +144,17 @@ final class LogValidator implements AutoCloseable {
             consumer.seek(partition, startOffset);
             long recordCount = 0;
             while (consumer.position(partition) < endOffset) {
-                List<ConsumerRecord<byte[], byte[]>> records = consumer.poll(POLL_TIMEOUT).records(partition);
-                recordCount += records.stream().filter(record -> record.offset() < endOffset).count();
-                // The request for the last stable offset also ends the wait with a timeout if the leader does not answer.
-                if (records.isEmpty() && Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition)) < endOffset) {
+                List<ConsumerRecord<byte[], byte[]>> records =
+                        consumer.poll(POLL_TIMEOUT).records(partition);
+                recordCount += records.stream()
+                        .filter(record -> record.offset() < endOffset)
+                        .count();
+                // The request for the last stable offset also ends the wait with a timeout if the leader does not
+                // answer.
+                if (records.isEmpty()
+                        && Objects.requireNonNull(
+                                        consumer.endOffsets(List.of(partition)).get(partition))
+                                < endOffset) {
                     return false;
                 }
             }

@@ -56,7 +56,8 @@ final class OutageTracker {
         outageEndNanos = nowNanos;
         // At twice its live rate, a producer delivers the rows of the outage and of its backoff in as long again.
         long backlogNanos = Math.max(durationNanos, nowNanos - backlogStartNanos);
-        catchUpLimitNanos = Math.max(MAX_RECONNECT_NANOS, backlogNanos + 2 * Math.min(backlogNanos, MAX_RECONNECT_NANOS));
+        catchUpLimitNanos =
+                Math.max(MAX_RECONNECT_NANOS, backlogNanos + 2 * Math.min(backlogNanos, MAX_RECONNECT_NANOS));
     }
 
     /**

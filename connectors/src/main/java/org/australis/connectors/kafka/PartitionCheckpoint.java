@@ -88,7 +88,8 @@ record PartitionCheckpoint(
         }
 
         /** Returns the end after a fetch of {@code records}, some of which may have been fetched before. {@code count} includes them. */
-        LogEnd addRecords(long nextOffset, int nextEpoch, List<ConsumerRecord<byte[], byte[]>> records, RecordCount count) {
+        LogEnd addRecords(
+                long nextOffset, int nextEpoch, List<ConsumerRecord<byte[], byte[]>> records, RecordCount count) {
             List<EpochStart> starts = new ArrayList<>(epochStarts);
             for (ConsumerRecord<byte[], byte[]> record : records) {
                 int epoch = record.leaderEpoch().orElse(nextEpoch);

@@ -230,7 +230,8 @@ final class PartitionReader {
     /** Returns whether the rows that have arrived during the suspension, before {@code highWatermark}, have been checked for a backlog. */
     boolean hasCheckedSuspendedRows(long highWatermark) {
         return suspendedBoundaries.isEmpty()
-                || (fetchPosition >= Math.min(suspendedBoundaries.getLast().offset(), highWatermark) && backlogChecks.stream().allMatch(CompletableFuture::isDone));
+                || (fetchPosition >= Math.min(suspendedBoundaries.getLast().offset(), highWatermark)
+                        && backlogChecks.stream().allMatch(CompletableFuture::isDone));
     }
 
     /** Like {@link #offerClockBoundary}, for the knowledge that the records from {@code offset} on arrive after {@code time}. */
@@ -293,7 +294,8 @@ final class PartitionReader {
         CompletableFuture<RowChunk> conversion =
                 CompletableFuture.supplyAsync(converter.prepareConversion(values, offsets));
         NavigableMap<Long, Long> timesByOffset = new TreeMap<>();
-        while (!suspendedBoundaries.isEmpty() && suspendedBoundaries.getFirst().offset() <= offsets[offsets.length - 1]) {
+        while (!suspendedBoundaries.isEmpty()
+                && suspendedBoundaries.getFirst().offset() <= offsets[offsets.length - 1]) {
             ClockBoundary reached = suspendedBoundaries.removeFirst();
             timesByOffset.put(reached.offset(), reached.time());
         }
@@ -307,7 +309,9 @@ final class PartitionReader {
             IntStream.range(0, chunk.getRows().rowCount())
                     .filter(row -> {
                         Map.Entry<Long, Long> reached = timesByOffset.floorEntry(chunk.getLineNumber(row));
-                        return reached != null && fromTime <= chunk.getTime(row) && chunk.getTime(row) < reached.getValue();
+                        return reached != null
+                                && fromTime <= chunk.getTime(row)
+                                && chunk.getTime(row) < reached.getValue();
                     })
                     .mapToLong(chunk::getTime)
                     .min()

@@ -43,7 +43,8 @@ final class ReplicationMonitor {
         try {
             Map<TopicPartition, Long> logEnds = logEndProbe.apply(topic, leaderEpochs);
             waitingPartitions = watermarks.entrySet().stream()
-                    .filter(entry -> logEnds.getOrDefault(entry.getKey(), 0L) > entry.getValue().offset())
+                    .filter(entry -> logEnds.getOrDefault(entry.getKey(), 0L)
+                            > entry.getValue().offset())
                     .map(Map.Entry::getKey)
                     .collect(Collectors.toSet());
         } catch (TimeoutException _) {

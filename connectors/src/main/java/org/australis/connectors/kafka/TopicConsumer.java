@@ -201,7 +201,8 @@ final class TopicConsumer implements AutoCloseable {
      * Throws if a broker has lost the records before one of {@code fetchEnds}. Call it after each poll, before its records count. A broker that is restored
      * from a copy keeps its leader epoch, so only a new connection shows that it may have changed. It waits while Kafka does not answer.
      */
-    void verifyRecords(Supplier<Map<TopicPartition, PartitionCheckpoint.LogEnd>> fetchEnds) throws InterruptedException {
+    void verifyRecords(Supplier<Map<TopicPartition, PartitionCheckpoint.LogEnd>> fetchEnds)
+            throws InterruptedException {
         Object count = connectionCount.metricValue();
         if (count.equals(verifiedConnectionCount)) {
             return;
@@ -231,9 +232,11 @@ final class TopicConsumer implements AutoCloseable {
         }
     }
 
-    private Map<TopicPartition, Long> findLostOffsets(Map<TopicPartition, PartitionCheckpoint.LogEnd> fetchEnds) throws InterruptedException {
+    private Map<TopicPartition, Long> findLostOffsets(Map<TopicPartition, PartitionCheckpoint.LogEnd> fetchEnds)
+            throws InterruptedException {
         Map<TopicPartition, RecordFingerprint> lastRecords = new HashMap<>();
-        fetchEnds.forEach((partition, end) -> Optional.ofNullable(end.lastRecord()).ifPresent(last -> lastRecords.put(partition, last)));
+        fetchEnds.forEach((partition, end) ->
+                Optional.ofNullable(end.lastRecord()).ifPresent(last -> lastRecords.put(partition, last)));
         Map<TopicPartition, Long> lostOffsets = new HashMap<>(verifier.findLostRecords(lastRecords));
         fetchEnds.forEach((partition, end) -> {
             if (lostOffsets.isEmpty() && verifier.hasReplacedMarker(partition, end)) {

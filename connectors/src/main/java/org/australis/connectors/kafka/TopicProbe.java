@@ -63,7 +63,8 @@ final class TopicProbe implements AutoCloseable {
 
     /** Returns the end offsets, including the records in and behind open transactions. */
     Map<TopicPartition, Long> fetchHighWatermarks(Set<TopicPartition> partitions) throws InterruptedException {
-        return extractOffsets(waitForResult(requestHighWatermarks(partitions, new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED)))
+        return extractOffsets(waitForResult(
+                        requestHighWatermarks(partitions, new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED)))
                 .orElseThrow(() -> new KafkaException("cannot list the end offsets of topic '" + input.topic() + "'")));
     }
 
@@ -73,24 +74,29 @@ final class TopicProbe implements AutoCloseable {
     }
 
     /** Like {@link #probeHighWatermarks}, with the current leader epochs. */
-    Map<TopicPartition, ListOffsetsResultInfo> probeHighWatermarksAndEpochs(Set<TopicPartition> partitions) throws InterruptedException {
-        ListOffsetsOptions options = new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs((int) TIMEOUT.toMillis());
-        Map<TopicPartition, ListOffsetsResultInfo> watermarks = waitForResult(requestHighWatermarks(partitions, options))
-                .orElse(Map.of());
+    Map<TopicPartition, ListOffsetsResultInfo> probeHighWatermarksAndEpochs(Set<TopicPartition> partitions)
+            throws InterruptedException {
+        ListOffsetsOptions options =
+                new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs((int) TIMEOUT.toMillis());
+        Map<TopicPartition, ListOffsetsResultInfo> watermarks =
+                waitForResult(requestHighWatermarks(partitions, options)).orElse(Map.of());
         reportReachability(!watermarks.isEmpty());
         return watermarks;
     }
 
     static Map<TopicPartition, Long> extractOffsets(Map<TopicPartition, ListOffsetsResultInfo> results) {
         return results.entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, result -> result.getValue().offset()));
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, result -> result.getValue().offset()));
     }
 
     /** Returns the topic's leaders, or none unless those of all {@code partitions} answer soon. */
     List<Node> listAnsweringLeaders(Set<TopicPartition> partitions) throws InterruptedException {
         return probeHighWatermarks(partitions).isEmpty()
                 ? List.of()
-                : waitForResult(requestDescription()).map(TopicProbe::listLeaders).orElse(List.of());
+                : waitForResult(requestDescription())
+                        .map(TopicProbe::listLeaders)
+                        .orElse(List.of());
     }
 
     static List<Node> listLeaders(TopicDescription topic) {
@@ -221,7 +227,8 @@ final class TopicProbe implements AutoCloseable {
     private KafkaFuture<Map<TopicPartition, ListOffsetsResultInfo>> requestHighWatermarks(
             Set<TopicPartition> partitions, ListOffsetsOptions options) {
         return admin.listOffsets(
-                        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())), options)
+                        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())),
+                        options)
                 .all();
     }
 }

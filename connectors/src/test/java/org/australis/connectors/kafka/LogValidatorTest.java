@@ -45,7 +45,8 @@ class LogValidatorTest {
     @ParameterizedTest
     @ValueSource(longs = {RESUME_OFFSET, 10, COPY_END_OFFSET - 2})
     void theLossIncludesTheTransactionOfAForgottenProducer(long offset) throws InterruptedException {
-        assertThat(findDivergence(false, Set.of(offset, offset + 1)).minOffset()).isLessThanOrEqualTo(offset);
+        assertThat(findDivergence(false, Set.of(offset, offset + 1)).minOffset())
+                .isLessThanOrEqualTo(offset);
     }
 
     /** The request for the producers has timed out. */
@@ -65,7 +66,8 @@ class LogValidatorTest {
     /** The last offset had a commit marker, which began epoch 1. The restored broker has written an abort marker there, or none yet. */
     @ParameterizedTest
     @CsvSource({"false, 16, false", "true, 16, true", "false, 10, true"})
-    void aMarkerWithoutLaterRecordsIsVerifiedByTheNumberOfRecords(boolean isAborted, long lastStableOffset, boolean isLossExpected) throws InterruptedException {
+    void aMarkerWithoutLaterRecordsIsVerifiedByTheNumberOfRecords(
+            boolean isAborted, long lastStableOffset, boolean isLossExpected) throws InterruptedException {
         long markerOffset = COPY_END_OFFSET - 1;
         FetchCounter counter = new FetchCounter(0);
         counter.addFetch(4, createRecords(0, 4));
@@ -107,7 +109,8 @@ class LogValidatorTest {
                 .addRecords(
                         FETCH_END_OFFSET,
                         0,
-                        createRecords(0, FETCH_END_OFFSET), new PartitionCheckpoint.RecordCount(0, FETCH_END_OFFSET));
+                        createRecords(0, FETCH_END_OFFSET),
+                        new PartitionCheckpoint.RecordCount(0, FETCH_END_OFFSET));
         try (LogValidator validator = new LogValidator(
                 () -> new RestoredLogConsumer(abortedOffsets, stableOffset),
                 () -> new RestoredLogConsumer(Set.of(), COPY_END_OFFSET),
@@ -118,7 +121,9 @@ class LogValidatorTest {
     }
 
     private static List<ConsumerRecord<byte[], byte[]>> createRecords(long startOffset, long endOffset) {
-        return LongStream.range(startOffset, endOffset).mapToObj(LogValidatorTest::createRecord).toList();
+        return LongStream.range(startOffset, endOffset)
+                .mapToObj(LogValidatorTest::createRecord)
+                .toList();
     }
 
     private static ConsumerRecord<byte[], byte[]> createRecord(long offset) {

@@ -113,14 +113,16 @@ class PartitionReaderTest {
     void aSuspensionIsCheckedOnlyOnceItsRecordsAreFetchedAndConverted() {
         Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
         List<Long> backlogTimes = new CopyOnWriteArrayList<>();
-        PartitionReader reader = createReader(createDeferringCursor(PartitionCheckpoint.createAt(0)), chunks, backlogTimes::add);
+        PartitionReader reader =
+                createReader(createDeferringCursor(PartitionCheckpoint.createAt(0)), chunks, backlogTimes::add);
         assertThat(reader.hasCheckedSuspendedRows(8)).isTrue();
         reader.addSuspendedBoundary(5, 500 * Timestamps.SECOND);
         reader.addSuspendedBoundary(8, 501 * Timestamps.SECOND);
         assertThat(reader.hasCheckedSuspendedRows(8)).isFalse();
 
         List<ConsumerRecord<byte[], byte[]>> records = LongStream.range(0, 7)
-                .mapToObj(offset -> createRecord(offset, 0, "{\"ts\":\"" + Instant.ofEpochSecond(offset == 5 ? 500 : 100 + offset) + "\"}", 0))
+                .mapToObj(offset -> createRecord(
+                        offset, 0, "{\"ts\":\"" + Instant.ofEpochSecond(offset == 5 ? 500 : 100 + offset) + "\"}", 0))
                 .toList();
         assertThat(reader.submitFetch(records, 7)).isEmpty();
         assertThat(chunks.remove().takeRows(_ -> {}).rowCount()).isEqualTo(7);
