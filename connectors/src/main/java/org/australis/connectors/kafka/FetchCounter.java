@@ -38,7 +38,7 @@ final class FetchCounter {
 
     PartitionCheckpoint.RecordCount getRecordCount() {
         return new PartitionCheckpoint.RecordCount(
-                first.offset(), getLastSample().recordCount() - first.recordCount());
+                first.offset(), getLastSample().offset(), getLastSample().recordCount() - first.recordCount());
     }
 
     private Sample getLastSample() {

@@ -441,7 +441,7 @@ final class KafkaFeed implements RowFeed {
             consumer.setPaused(partition, isPaused(reader));
         });
         ConsumerRecords<byte[], byte[]> records = consumer.pollRecords(timeoutNanos);
-        consumer.verifyRecords(this::listFetchEnds);
+        consumer.verifyRecords(this::listLastRecords);
         readers.forEach((partition, reader) -> reader.requireNoReplacedRecord(records.records(partition)));
         if (cleanupPolicy == CleanupPolicy.HIDDEN) {
             try {
@@ -527,11 +527,12 @@ final class KafkaFeed implements RowFeed {
         }
     }
 
-    private Map<TopicPartition, PartitionCheckpoint.LogEnd> listFetchEnds() {
-        Map<TopicPartition, PartitionCheckpoint.LogEnd> ends = new HashMap<>();
-        readers.forEach((partition, reader) ->
-                Optional.ofNullable(reader.cursor.getFetchEnd()).ifPresent(end -> ends.put(partition, end)));
-        return ends;
+    private Map<TopicPartition, RecordFingerprint> listLastRecords() {
+        Map<TopicPartition, RecordFingerprint> records = new HashMap<>();
+        readers.forEach((partition, reader) -> Optional.ofNullable(reader.cursor.getFetchEnd())
+                .map(PartitionCheckpoint.LogEnd::lastRecord)
+                .ifPresent(last -> records.put(partition, last)));
+        return records;
     }
 
     private boolean isPaused(PartitionReader reader) {

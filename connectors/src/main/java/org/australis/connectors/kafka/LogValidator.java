@@ -2,6 +2,7 @@ package org.australis.connectors.kafka;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -18,6 +20,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.australis.connectors.kafka.PartitionCheckpoint.RecordCount;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,29 +79,53 @@ final class LogValidator implements AutoCloseable {
             throws InterruptedException {
         Divergence truncation = findTruncation(partition, end, firstOffset, resumeOffset);
         if (truncation == null) {
-            return hasReplacedMarker(partition, end)
-                    ? new Divergence(Math.min(resumeOffset, end.offset()), end.offset())
-                    : null;
+            // The marker of a fetched transaction has no fingerprint, and may be after the fetched offsets.
+            RecordCount count = selectRecordCount(end, firstOffset, resumeOffset);
+            return count == null || hasRecordCount(partition, count)
+                    ? null
+                    : new Divergence(resumeOffset, end.offset());
         }
         // A transaction whose commit marker is truncated may be aborted, which also removes its earlier records.
         // The broker forgets an idle producer, but the log keeps the offsets of its transactions.
-        long startOffset = Math.clamp(resumeOffset, firstOffset, Math.max(firstOffset, truncation.minOffset()));
-        return probe.hasTransactionalProducer(Set.of(partition))
-                        || !hasCommittedRecords(
-                                partition, startOffset, truncation.minOffset(), truncation.minOffset() - startOffset)
-                ? new Divergence(Math.min(resumeOffset, truncation.minOffset()), truncation.maxOffset())
+        long startOffset = Math.max(firstOffset, resumeOffset);
+        long endOffset = truncation.minOffset();
+        return startOffset < endOffset
+                        && (probe.hasTransactionalProducer(Set.of(partition))
+                                || !hasRecordCount(
+                                        partition, new RecordCount(startOffset, endOffset, endOffset - startOffset)))
+                ? new Divergence(resumeOffset, truncation.maxOffset())
                 : truncation;
     }
 
-    /** Returns whether a transaction before {@code end} has another outcome than at its fetch, although no record after it shows that. */
-    boolean hasReplacedMarker(TopicPartition partition, PartitionCheckpoint.LogEnd end) {
-        PartitionCheckpoint.RecordCount expected = end.recordCount();
-        return expected != null
-                && expected.firstOffset()
-                        >= Objects.requireNonNull(openRecordConsumer()
-                                .beginningOffsets(List.of(partition))
-                                .get(partition))
-                && !hasCommittedRecords(partition, expected.firstOffset(), end.offset(), expected.count());
+    /** Returns those of {@code ends} whose last record and record count are intact. Each request covers all partitions of a broker. */
+    Map<TopicPartition, PartitionCheckpoint.LogEnd> selectIntactEnds(
+            Map<TopicPartition, PartitionCheckpoint.LogEnd> ends,
+            Map<TopicPartition, Long> firstOffsets,
+            ToLongFunction<TopicPartition> resumeOffsets)
+            throws InterruptedException {
+        Map<TopicPartition, PartitionCheckpoint.LogEnd> intactEnds = new HashMap<>(ends);
+        Map<TopicPartition, RecordFingerprint> lastRecords = new HashMap<>();
+        ends.forEach((partition, end) ->
+                Optional.ofNullable(end.lastRecord()).ifPresent(last -> lastRecords.put(partition, last)));
+        intactEnds.keySet().removeAll(findLostRecords(lastRecords).keySet());
+        Map<TopicPartition, RecordCount> counts = new HashMap<>();
+        intactEnds.forEach((partition, end) -> Optional.ofNullable(selectRecordCount(
+                        end, Objects.requireNonNull(firstOffsets.get(partition)), resumeOffsets.applyAsLong(partition)))
+                .ifPresent(count -> counts.put(partition, count)));
+        intactEnds.keySet().removeAll(findChangedCounts(counts));
+        return intactEnds;
+    }
+
+    /** Returns null if no unacknowledged record is counted, or the retention or a compaction may have changed the count. */
+    private @Nullable RecordCount selectRecordCount(
+            PartitionCheckpoint.LogEnd end, long firstOffset, long resumeOffset) {
+        RecordCount count = end.recordCount();
+        return count == null
+                        || end.offset() <= resumeOffset
+                        || count.firstOffset() < firstOffset
+                        || wasCompacted.getAsBoolean()
+                ? null
+                : count;
     }
 
     private @Nullable Divergence findTruncation(
@@ -132,33 +159,47 @@ final class LogValidator implements AutoCloseable {
         return new Divergence(Math.min(resumeOffset, maxOffset), maxOffset);
     }
 
-    /** Returns whether the offsets from {@code startOffset} to before {@code endOffset} have {@code expectedCount} committed records, and no open transaction. */
-    private boolean hasCommittedRecords(
-            TopicPartition partition, long startOffset, long endOffset, long expectedCount) {
-        if (startOffset >= endOffset) {
-            return true;
+    private boolean hasRecordCount(TopicPartition partition, RecordCount count) {
+        return findChangedCounts(Map.of(partition, count)).isEmpty();
+    }
+
+    /** Returns the partitions that have another number of committed records than {@code expectedCounts}, or an open transaction among them. */
+    private Set<TopicPartition> findChangedCounts(Map<TopicPartition, RecordCount> expectedCounts) {
+        Set<TopicPartition> changedPartitions = new HashSet<>();
+        if (expectedCounts.isEmpty()) {
+            return changedPartitions;
         }
         // The epoch consumer may have been given an epoch that the leader has never had.
         try (Consumer<byte[], byte[]> consumer = committedConsumerFactory.get()) {
-            consumer.assign(List.of(partition));
-            consumer.seek(partition, startOffset);
-            long recordCount = 0;
-            while (consumer.position(partition) < endOffset) {
-                List<ConsumerRecord<byte[], byte[]>> records =
-                        consumer.poll(POLL_TIMEOUT).records(partition);
-                recordCount += records.stream()
-                        .filter(record -> record.offset() < endOffset)
-                        .count();
-                // The request for the last stable offset also ends the wait with a timeout if the leader does not
-                // answer.
-                if (records.isEmpty()
-                        && Objects.requireNonNull(
-                                        consumer.endOffsets(List.of(partition)).get(partition))
-                                < endOffset) {
-                    return false;
+            Map<TopicPartition, RecordCount> pendingCounts = new HashMap<>(expectedCounts);
+            Map<TopicPartition, Long> foundCounts = new HashMap<>();
+            consumer.assign(pendingCounts.keySet());
+            pendingCounts.forEach((partition, count) -> consumer.seek(partition, count.firstOffset()));
+            ConsumerRecords<byte[], byte[]> fetched = ConsumerRecords.empty();
+            while (true) {
+                // This request also ends the wait with a timeout if a leader does not answer.
+                Map<TopicPartition, Long> stableOffsets =
+                        fetched.isEmpty() ? consumer.endOffsets(pendingCounts.keySet()) : Map.of();
+                for (TopicPartition partition : List.copyOf(pendingCounts.keySet())) {
+                    RecordCount expected = Objects.requireNonNull(pendingCounts.get(partition));
+                    long newCount = fetched.records(partition).stream()
+                            .filter(record -> record.offset() < expected.endOffset())
+                            .count();
+                    long foundCount = foundCounts.merge(partition, newCount, Long::sum);
+                    boolean isUnstable = stableOffsets.getOrDefault(partition, Long.MAX_VALUE) < expected.endOffset();
+                    if (isUnstable || consumer.position(partition) >= expected.endOffset()) {
+                        pendingCounts.remove(partition);
+                        if (isUnstable || foundCount != expected.count()) {
+                            changedPartitions.add(partition);
+                        }
+                    }
                 }
+                if (pendingCounts.isEmpty()) {
+                    return changedPartitions;
+                }
+                consumer.assign(pendingCounts.keySet());
+                fetched = consumer.poll(POLL_TIMEOUT);
             }
-            return recordCount == expectedCount;
         }
     }
 

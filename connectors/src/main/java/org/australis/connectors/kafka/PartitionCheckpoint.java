@@ -60,14 +60,14 @@ record PartitionCheckpoint(
     /** The first fetched record of a leader epoch. */
     record EpochStart(int leaderEpoch, RecordFingerprint firstRecord) {}
 
-    /** The number of committed records from {@code firstOffset} to a {@link LogEnd}. */
-    record RecordCount(long firstOffset, long count) {}
+    /** The number of committed records from {@code firstOffset} to before {@code endOffset}. */
+    record RecordCount(long firstOffset, long endOffset, long count) {}
 
     /**
      * The offset after a batch of records, and the leader epoch of that batch. Only the state of a machine has the fingerprints.
      *
      * @param epochStarts those of the latest fetched epochs, in order
-     * @param recordCount null unless {@code leaderEpoch} has no fetched record. It then has markers of transactions, which have no fingerprint.
+     * @param recordCount that of the unacknowledged fetches. Only it shows that a transaction has another outcome after a restore.
      */
     record LogEnd(
             long offset,
@@ -87,9 +87,8 @@ record PartitionCheckpoint(
             return new LogEnd(offset, leaderEpoch, null, List.of(), null);
         }
 
-        /** Returns the end after a fetch of {@code records}, some of which may have been fetched before. {@code count} includes them. */
-        LogEnd addRecords(
-                long nextOffset, int nextEpoch, List<ConsumerRecord<byte[], byte[]>> records, RecordCount count) {
+        /** Returns the end after a fetch of {@code records}, some of which may have been fetched before. */
+        LogEnd addRecords(long nextOffset, int nextEpoch, List<ConsumerRecord<byte[], byte[]>> records) {
             List<EpochStart> starts = new ArrayList<>(epochStarts);
             for (ConsumerRecord<byte[], byte[]> record : records) {
                 int epoch = record.leaderEpoch().orElse(nextEpoch);
@@ -102,11 +101,15 @@ record PartitionCheckpoint(
                     nextEpoch,
                     records.isEmpty() ? lastRecord : RecordFingerprint.fromRecord(records.getLast()),
                     List.copyOf(starts.subList(Math.max(0, starts.size() - MAX_EPOCH_COUNT), starts.size())),
-                    !starts.isEmpty() && nextEpoch > starts.getLast().leaderEpoch() ? count : null);
+                    null);
+        }
+
+        LogEnd withRecordCount(RecordCount count) {
+            return new LogEnd(offset, leaderEpoch, lastRecord, epochStarts, count);
         }
 
         LogEnd removeFingerprints() {
-            return new LogEnd(offset, leaderEpoch, null, List.of(), recordCount);
+            return createAt(offset, leaderEpoch);
         }
 
         boolean isAfter(@Nullable LogEnd other) {

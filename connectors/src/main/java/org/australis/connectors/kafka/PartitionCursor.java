@@ -122,12 +122,14 @@ final class PartitionCursor {
         if (next.leaderEpoch().isPresent() && (fetchEnd == null || next.offset() > fetchEnd.offset())) {
             int epoch = next.leaderEpoch().get();
             fetchEnd = (fetchEnd == null ? PartitionCheckpoint.LogEnd.createAt(0, epoch) : fetchEnd)
-                    .addRecords(next.offset(), epoch, records, fetchCounter.getRecordCount());
+                    .addRecords(next.offset(), epoch, records);
         }
     }
 
     PartitionCheckpoint.@Nullable LogEnd getFetchEnd() {
-        return fetchEnd;
+        PartitionCheckpoint.RecordCount count = fetchCounter.getRecordCount();
+        // A replay keeps the count of the earlier run until it has fetched as far.
+        return fetchEnd != null && fetchEnd.offset() == count.endOffset() ? fetchEnd.withRecordCount(count) : fetchEnd;
     }
 
     /** Records that Kafka may delete any of the later records, until the topic is no longer compacted. */

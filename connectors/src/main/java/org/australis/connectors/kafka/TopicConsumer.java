@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -100,13 +99,16 @@ final class TopicConsumer implements AutoCloseable {
         consumer.assign(partitions);
         checkpoints.forEach(
                 (partition, start) -> seekToOffset(partition, start.position().offset()));
-        Map<TopicPartition, RecordFingerprint> intactRecords = new HashMap<>();
+        Map<TopicPartition, PartitionCheckpoint.LogEnd> latestEnds = new HashMap<>();
         for (TopicPartition partition : newPartitions) {
-            localEnds.getOrDefault(partition.partition(), List.of()).stream()
-                    .flatMap(end -> Stream.ofNullable(end.lastRecord()))
-                    .forEach(last -> intactRecords.put(partition, last));
+            localEnds.getOrDefault(partition.partition(), List.of()).forEach(end -> latestEnds.put(partition, end));
         }
-        intactRecords.keySet().removeAll(verifier.findLostRecords(intactRecords).keySet());
+        Map<TopicPartition, PartitionCheckpoint.LogEnd> intactEnds = verifier.selectIntactEnds(
+                latestEnds,
+                firstOffsets,
+                partition -> Objects.requireNonNull(checkpoints.get(partition))
+                        .position()
+                        .offset());
         try (LogValidator validator = new LogValidator(input.settings(), probe, wasCompacted)) {
             for (Map.Entry<TopicPartition, PartitionCheckpoint> entry : checkpoints.entrySet()) {
                 TopicPartition partition = entry.getKey();
@@ -115,20 +117,20 @@ final class TopicConsumer implements AutoCloseable {
                         partition,
                         entry.getValue(),
                         localEnds.getOrDefault(partition.partition(), List.of()),
-                        intactRecords.get(partition),
+                        intactEnds.get(partition),
                         Objects.requireNonNull(firstOffsets.get(partition))));
             }
         }
         return checkpoints;
     }
 
-    /** Seeks to where a partition resumes. After an unclean election or a power loss, its log may have other records at the fetched offsets. It is known to have {@code intactRecord}. */
+    /** Seeks to where a partition resumes. After an unclean election or a power loss, its log may have other records at the fetched offsets. It is known to have the records of {@code intactEnd}. */
     private PartitionCheckpoint validateCheckpoint(
             LogValidator validator,
             TopicPartition partition,
             PartitionCheckpoint start,
             List<PartitionCheckpoint.LogEnd> localEnds,
-            @Nullable RecordFingerprint intactRecord,
+            PartitionCheckpoint.@Nullable LogEnd intactEnd,
             long firstOffset)
             throws InterruptedException {
         PartitionCheckpoint.LogEnd groupEnd = start.fetchEnd();
@@ -141,10 +143,7 @@ final class TopicConsumer implements AutoCloseable {
         PartitionCheckpoint checkpoint = start;
         for (PartitionCheckpoint.LogEnd end : ends) {
             LogValidator.Divergence loss = validator.findDivergence(
-                    partition,
-                    Objects.equals(end.lastRecord(), intactRecord) ? end.removeFingerprints() : end,
-                    firstOffset,
-                    resumeOffset);
+                    partition, end.equals(intactEnd) ? end.removeFingerprints() : end, firstOffset, resumeOffset);
             if (loss == null) {
                 checkpoint = checkpoint.withFetchEnd(end);
                 continue;
@@ -198,11 +197,10 @@ final class TopicConsumer implements AutoCloseable {
     }
 
     /**
-     * Throws if a broker has lost the records before one of {@code fetchEnds}. Call it after each poll, before its records count. A broker that is restored
+     * Throws if a broker has lost one of {@code lastRecords}. Call it after each poll, before its records count. A broker that is restored
      * from a copy keeps its leader epoch, so only a new connection shows that it may have changed. It waits while Kafka does not answer.
      */
-    void verifyRecords(Supplier<Map<TopicPartition, PartitionCheckpoint.LogEnd>> fetchEnds)
-            throws InterruptedException {
+    void verifyRecords(Supplier<Map<TopicPartition, RecordFingerprint>> lastRecords) throws InterruptedException {
         Object count = connectionCount.metricValue();
         if (count.equals(verifiedConnectionCount)) {
             return;
@@ -219,7 +217,7 @@ final class TopicConsumer implements AutoCloseable {
                         replaceConsumers(input.settings().addBrokers(leaders));
                     }
                 }
-                Map<TopicPartition, Long> lostOffsets = findLostOffsets(fetchEnds.get());
+                Map<TopicPartition, Long> lostOffsets = verifier.findLostRecords(lastRecords.get());
                 if (!lostOffsets.isEmpty()) {
                     throw new AustralisException(AustralisException.Code.NOT_FOUND, describeLoss(lostOffsets));
                 }
@@ -230,20 +228,6 @@ final class TopicConsumer implements AutoCloseable {
                 input.messages().accept("cannot verify the fetched records: " + exception.getMessage() + "; retrying");
             }
         }
-    }
-
-    private Map<TopicPartition, Long> findLostOffsets(Map<TopicPartition, PartitionCheckpoint.LogEnd> fetchEnds)
-            throws InterruptedException {
-        Map<TopicPartition, RecordFingerprint> lastRecords = new HashMap<>();
-        fetchEnds.forEach((partition, end) ->
-                Optional.ofNullable(end.lastRecord()).ifPresent(last -> lastRecords.put(partition, last)));
-        Map<TopicPartition, Long> lostOffsets = new HashMap<>(verifier.findLostRecords(lastRecords));
-        fetchEnds.forEach((partition, end) -> {
-            if (lostOffsets.isEmpty() && verifier.hasReplacedMarker(partition, end)) {
-                lostOffsets.put(partition, end.offset() - 1);
-            }
-        });
-        return lostOffsets;
     }
 
     /** A consumer ignores a leader whose epoch is before one that it has seen, as after a restore. An admin client does not. */

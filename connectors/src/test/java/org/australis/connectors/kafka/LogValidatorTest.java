@@ -63,28 +63,33 @@ class LogValidatorTest {
                 .isEqualTo(LogValidator.Divergence.createAt(COPY_END_OFFSET));
     }
 
-    /** The last offset had a commit marker, which began epoch 1. The restored broker has written an abort marker there, or none yet. */
+    /** Every fetched offset is in the copy. The transaction at the offsets 10 and 11 is committed again, aborted, or still open. */
     @ParameterizedTest
     @CsvSource({"false, 16, false", "true, 16, true", "false, 10, true"})
-    void aMarkerWithoutLaterRecordsIsVerifiedByTheNumberOfRecords(
+    void theOutcomeOfAFetchedTransactionIsVerifiedByTheNumberOfRecords(
             boolean isAborted, long lastStableOffset, boolean isLossExpected) throws InterruptedException {
-        long markerOffset = COPY_END_OFFSET - 1;
+        long endOffset = COPY_END_OFFSET - 2;
         FetchCounter counter = new FetchCounter(0);
         counter.addFetch(4, createRecords(0, 4));
         counter.addFetch(8, createRecords(4, 8));
         counter.removePassed(RESUME_OFFSET);
         counter.addFetch(6, createRecords(5, 6));
-        counter.addFetch(COPY_END_OFFSET, createRecords(6, markerOffset));
+        counter.addFetch(endOffset, createRecords(6, endOffset));
         PartitionCheckpoint.LogEnd fetchEnd = PartitionCheckpoint.LogEnd.createAt(0, 0)
-                .addRecords(COPY_END_OFFSET, 1, createRecords(6, markerOffset), counter.getRecordCount());
-        Set<Long> skippedOffsets = isAborted ? Set.of(10L, 11L, markerOffset) : Set.of(markerOffset);
+                .addRecords(endOffset, 0, createRecords(0, endOffset))
+                .withRecordCount(counter.getRecordCount());
         try (LogValidator validator = new LogValidator(
-                () -> new RestoredLogConsumer(skippedOffsets, lastStableOffset),
-                () -> new RestoredLogConsumer(Set.of(markerOffset), COPY_END_OFFSET),
+                () -> new RestoredLogConsumer(isAborted ? Set.of(10L, 11L) : Set.of(), lastStableOffset),
+                () -> new RestoredLogConsumer(Set.of(), COPY_END_OFFSET),
                 _ -> true,
                 () -> false)) {
-            assertThat(validator.findDivergence(PARTITION, fetchEnd.removeFingerprints(), 0, RESUME_OFFSET))
-                    .isEqualTo(isLossExpected ? new LogValidator.Divergence(RESUME_OFFSET, COPY_END_OFFSET) : null);
+            assertThat(validator.selectIntactEnds(
+                            Map.of(PARTITION, fetchEnd), Map.of(PARTITION, 0L), _ -> RESUME_OFFSET))
+                    .hasSize(isLossExpected ? 0 : 1);
+            assertThat(validator.findDivergence(PARTITION, fetchEnd, 0, RESUME_OFFSET))
+                    .isEqualTo(isLossExpected ? new LogValidator.Divergence(RESUME_OFFSET, endOffset) : null);
+            assertThat(validator.findDivergence(PARTITION, fetchEnd, 0, endOffset))
+                    .isNull();
         }
     }
 
@@ -106,11 +111,7 @@ class LogValidatorTest {
     private LogValidator.Divergence findDivergence(boolean hasTransactionalProducer, Set<Long> abortedOffsets)
             throws InterruptedException {
         PartitionCheckpoint.LogEnd fetchEnd = PartitionCheckpoint.LogEnd.createAt(0, 0)
-                .addRecords(
-                        FETCH_END_OFFSET,
-                        0,
-                        createRecords(0, FETCH_END_OFFSET),
-                        new PartitionCheckpoint.RecordCount(0, FETCH_END_OFFSET));
+                .addRecords(FETCH_END_OFFSET, 0, createRecords(0, FETCH_END_OFFSET));
         try (LogValidator validator = new LogValidator(
                 () -> new RestoredLogConsumer(abortedOffsets, stableOffset),
                 () -> new RestoredLogConsumer(Set.of(), COPY_END_OFFSET),
