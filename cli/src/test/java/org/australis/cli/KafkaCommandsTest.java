@@ -256,6 +256,40 @@ class KafkaCommandsTest extends SingleNodeFixture {
                         .toList());
     }
 
+    /** Each transaction raises the epoch, and the partitions keep those that the coordinator loses. */
+    @Test
+    void publishContinuesAfterTheCoordinatorHasLostTransactions() throws Throwable {
+        String name = "lost_epochs";
+        createTable(name, 1);
+        broker.createTopic(name, 1);
+        Object[] command = {"publish", name + "_rows", "--topic", name, "--transactional-id", name, config};
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of("transactional.id", name))) {
+            producer.initTransactions();
+        }
+        broker.crashAndLoseWrites(List.of("__transaction_state"), () -> {
+            try (CommandProcess _ = startCommand(command);
+                    KafkaConsumer<String, String> consumer = broker.createConsumer(name)) {
+                for (int second = 1; second <= 3; second++) {
+                    runCommand("ingest", name, writeFile(second + ",1," + second), "--until", formatTime(second + 1))
+                            .assertSuccess();
+                    pollValues(consumer, new ArrayList<>(), 1);
+                }
+            }
+        });
+        runCommand("ingest", name, writeFile("4,1,4"), "--close").assertSuccess();
+
+        runCommand(command).assertSuccess();
+
+        List<String> values = new ArrayList<>();
+        try (KafkaConsumer<String, String> consumer = broker.createConsumer(name)) {
+            pollValues(consumer, values, 4);
+        }
+        assertThat(values)
+                .isEqualTo(IntStream.rangeClosed(1, 4)
+                        .mapToObj(n -> "{\"id\":1,\"site\":11,\"n\":" + n + "}")
+                        .toList());
+    }
+
     /** Stream 2 is silent at first, so the count of stream 1 alone is tentative, and its correction has another key. */
     @Test
     void aTentativeAlertIsRetractedOnceAcrossACrash() throws Exception {

@@ -69,16 +69,19 @@ final class HangingTransactions implements AutoCloseable {
         boolean isKnownToHaveEndedAs(TransactionState outcome) {
             return description != null
                     && description.state() == outcome
+                    && description.producerEpoch() >= producer.producerEpoch()
                     && description.producerEpoch() - producer.producerEpoch() <= 1;
         }
     }
 
     private final Admin admin;
     private final String transactionalId;
+    private final List<String> topics;
 
     HangingTransactions(KafkaOutput output) {
         admin = output.settings().createAdmin();
         transactionalId = output.transactionalId();
+        topics = List.of(output.topic(), output.stateTopic());
     }
 
     /** Returns the last transaction, or null. Call it before {@code initTransactions}, at which the coordinator forgets it. */
@@ -93,6 +96,35 @@ final class HangingTransactions implements AutoCloseable {
             // The id is new, or initTransactions reports the same error.
             return null;
         }
+    }
+
+    /**
+     * Returns how many epochs the coordinator is behind the latest of its producer id in a partition, as after it has lost the end of its log.
+     * That partition refuses the earlier ones. A successor is never the cause, since it has its epoch from the coordinator.
+     */
+    int countLostEpochs() throws InterruptedException {
+        List<ProducerState> producers = new ArrayList<>();
+        for (String topic : topics) {
+            try {
+                List<TopicPartition> partitions =
+                        await(admin.describeTopics(List.of(topic)).allTopicNames()).values().stream()
+                                .flatMap(description -> description.partitions().stream())
+                                .map(info -> new TopicPartition(topic, info.partition()))
+                                .toList();
+                await(admin.describeProducers(partitions).all())
+                        .values()
+                        .forEach(state -> producers.addAll(state.activeProducers()));
+            } catch (KafkaException _) {
+                // The topic is absent or unavailable, or reading it is not permitted. A refused epoch leads here again.
+            }
+        }
+        TransactionDescription last = findLastTransaction();
+        return last == null
+                ? 0
+                : producers.stream()
+                        .filter(producer -> producer.producerId() == last.producerId())
+                        .mapToInt(producer -> producer.producerEpoch() - last.producerEpoch())
+                        .reduce(0, Math::max);
     }
 
     /**

@@ -83,7 +83,8 @@ public final class KafkaPublisher {
                 if (!hasConnected
                         || !(isTransient(exception)
                                 || isTransactionExpired()
-                                || takeoverDetector.tryRestoreTimeout())) {
+                                || takeoverDetector.tryRestoreTimeout()
+                                || hasLostEpochs())) {
                     throw exception;
                 }
                 messages.accept("Kafka: " + exception.getMessage() + "; retrying");
@@ -114,6 +115,7 @@ public final class KafkaPublisher {
                 hasConnected = true;
                 repairer.repairLastCommit();
             }
+            skipLostEpochs(transactions);
         }
         try (TransactionWriter writer = new TransactionWriter(
                 output.settings(), output.transactionalId(), takeoverDetector.getTimeoutMillis())) {
@@ -133,6 +135,33 @@ public final class KafkaPublisher {
                 publishUntilDrop(connection, encoder);
             }
             transactions.waitForMarkers(writer.getLastRanges());
+        }
+    }
+
+    /** Each {@code initTransactions} raises the coordinator's epoch by one. */
+    private void skipLostEpochs(HangingTransactions transactions) throws InterruptedException {
+        int lostCount = transactions.countLostEpochs();
+        if (lostCount > 0) {
+            hasConnected = true;
+            messages.accept("the coordinator has lost " + lostCount + " epochs of transactional id '"
+                    + output.transactionalId() + "'; skipping them");
+        }
+        for (int index = 0; index < lostCount; index++) {
+            new TransactionWriter(output.settings(), output.transactionalId(), takeoverDetector.getTimeoutMillis())
+                    .close();
+            takeoverDetector.recordOwnership();
+            TransactionDescription current = transactions.findLastTransaction();
+            if (current != null) {
+                takeoverDetector.requireNoSuccessor(current.transactionTimeoutMs());
+            }
+        }
+    }
+
+    private boolean hasLostEpochs() throws InterruptedException {
+        try (HangingTransactions transactions = new HangingTransactions(output)) {
+            return transactions.countLostEpochs() > 0;
+        } catch (KafkaException exception) {
+            return isTransient(exception);
         }
     }
 
