@@ -33,6 +33,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code ingest --topic} and {@code publish} against a real broker, with crashes of the commands, the broker and the node. */
 @Timeout(300)
@@ -288,6 +289,39 @@ class KafkaCommandsTest extends SingleNodeFixture {
                 .isEqualTo(IntStream.rangeClosed(1, 4)
                         .mapToObj(n -> "{\"id\":1,\"site\":11,\"n\":" + n + "}")
                         .toList());
+    }
+
+    /** The partition refuses the abort marker for its old epoch, so the coordinator never ends the transaction. */
+    @Test
+    @ExpectedToFail(value = "N3423", withExceptions = AssertionError.class)
+    void publishContinuesAfterTheCoordinatorHasReturnedToAnOpenTransaction() throws Throwable {
+        String name = "lost_commit";
+        createTable(name, 1);
+        broker.createTopic(name, 1);
+        runCommand("ingest", name, writeFile("1,1,1"), "--close").assertSuccess();
+        try (KafkaProducer<String, String> producer =
+                broker.createProducer(Map.of("transactional.id", name, "transaction.timeout.ms", "600000"))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(name, "record")).get();
+            broker.crashAndLoseWrites(List.of("__transaction_state"), () -> {
+                for (int index = 0; index < 5; index++) {
+                    producer.commitTransaction();
+                    producer.beginTransaction();
+                    producer.send(new ProducerRecord<>(name, "record")).get();
+                }
+                producer.commitTransaction();
+            });
+        }
+        Path configFile = Files.writeString(
+                directory.resolve(name + ".properties"),
+                Files.readString(broker.getConfigFile()) + "max.block.ms=3000\n");
+
+        try (CommandProcess publisher = startCommand(
+                "publish", name + "_rows", "--topic", name, "--transactional-id", name, "--kafka-config", configFile)) {
+            assertThat(publisher.waitForOutput("published 1 records|retrying").group())
+                    .startsWith("published");
+        }
     }
 
     /** Stream 2 is silent at first, so the count of stream 1 alone is tentative, and its correction has another key. */
