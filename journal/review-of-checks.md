@@ -405,3 +405,17 @@ Five testers, all models, compared the changed tests of fixes that they had not 
 | The expected failure of N3227 has 50 empty batches instead of 15 | Stalls of the agent could make it pass | Not reviewed |
 | `DeclaredStartTest` waits for an acknowledgement too | It read the holes before the commit | Not reviewed |
 | `RotationTest.aFileIsReadAgainAfterAKillAtItsConflict` requires the conflict and exit code 1 | It failed if a report named the boundary of the refused segment | Not reviewed |
+
+## Broker tests that depended on the machine's load
+
+The fixer, a model, found these by reading. None had failed.
+
+| Test | Dependence | Replacement |
+|---|---|---|
+| `PublishTimeoutTest.twoPublishersRepair...` | It took two consumers with over 200 fetches each for a deadlock. Two publishers that wait for each other in turn, for 2 s each, have those too. | It counts the samples in which both fetch. The outcome and the record count are checked as before. |
+| `PublishTimeoutTest.aTransactionThatNeedsLongerThanItsTimeoutIsCommitted` | It required exactly two aborts in one transaction, and waited for a state that a timeout could already have ended. | The producers' timeouts must begin with T, 2T and 4T. |
+| `PublishTimeoutTest.aRefusedTimeoutIsLoweredAgain` | Any further timeout raised the final value. | The producers' timeouts must contain T, 2T, T. |
+| `KafkaLossTest.aRunningAgentFollowsARestoreToAnEarlierLeaderEpoch` | Five retries counted as a hang, also those during three slow restarts of the broker. | A hang now fails at the test's timeout. |
+| `PublishTimeoutTest` | Its timeout of 120 s was only 1.5 times its longest test on a busy machine. | 300 s, as in `KafkaLossTest`. It checks no bound of the product. |
+
+`KafkaLossTest.aCompactionThatWasRefusedWithoutItsPolicyLeavesAGap` expects the refusal at offset 0 instead of 1, since the compacted last record now counts as lost (N3280). Its gap is checked as before.
