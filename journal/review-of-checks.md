@@ -416,6 +416,6 @@ The fixer, a model, found these by reading. None had failed.
 | `PublishTimeoutTest.aTransactionThatNeedsLongerThanItsTimeoutIsCommitted` | It required exactly two aborts in one transaction, and waited for a state that a timeout could already have ended. | The producers' timeouts must begin with T, 2T and 4T. |
 | `PublishTimeoutTest.aRefusedTimeoutIsLoweredAgain` | Any further timeout raised the final value. | The producers' timeouts must contain T, 2T, T. |
 | `KafkaLossTest.aRunningAgentFollowsARestoreToAnEarlierLeaderEpoch` | Five retries counted as a hang, also those during three slow restarts of the broker. | A hang now fails at the test's timeout. |
-| `PublishTimeoutTest` | Its timeout of 120 s was only 1.5 times its longest test on a busy machine. | 300 s, as in `KafkaLossTest`. It checks no bound of the product. |
+| `PublishTimeoutTest`, `KafkaFollowerTest` | Their timeouts of 120 s and 180 s were only 1.5 and 2 times their longest tests on a busy machine. | 300 s, as in `KafkaLossTest`. They check no bound of the product. |
 
 `KafkaLossTest.aCompactionThatWasRefusedWithoutItsPolicyLeavesAGap` expects the refusal at offset 0 instead of 1, since the compacted last record now counts as lost (N3280). Its gap is checked as before.

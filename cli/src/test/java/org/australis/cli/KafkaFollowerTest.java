@@ -14,7 +14,7 @@ import org.apache.kafka.common.Node;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(180)
+@Timeout(300)
 class KafkaFollowerTest extends SingleNodeFixture {
     @Test
     void theClockDoesNotPassARecordThatWaitsForAKilledFollower() throws Exception {
