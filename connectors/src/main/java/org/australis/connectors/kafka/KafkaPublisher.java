@@ -138,7 +138,7 @@ public final class KafkaPublisher {
         }
     }
 
-    /** Each {@code initTransactions} raises the coordinator's epoch by one. */
+    /** Each new producer raises the coordinator's epoch by one. */
     private void skipLostEpochs(HangingTransactions transactions) throws InterruptedException {
         int lostCount = transactions.countLostEpochs();
         if (lostCount > 0) {
