@@ -163,6 +163,14 @@ final class Capture implements LiveInput, Closeable {
         spool.recordBacklog();
     }
 
+    /** Only a TLS sender waits for the agent before each batch. It has a certificate, which tells it from a probe of the port. */
+    @Override
+    public void recordEmptyConnection() {
+        if (description.inputName().startsWith("tls://")) {
+            spool.recordBacklog();
+        }
+    }
+
     @Override
     public boolean isIdleSince(long connection, long nanos) {
         return spool.isIdleSince(connection, nanos);

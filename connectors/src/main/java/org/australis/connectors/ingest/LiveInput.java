@@ -15,6 +15,9 @@ interface LiveInput {
     /** Records a row or marker that would be late if the input had been taken for idle, so its sender may have more. */
     default void recordBacklog() {}
 
+    /** Records a connection that has ended without an accepted row or marker, and so does not show how old its batch is. */
+    default void recordEmptyConnection() {}
+
     /** Returns whether a connection has delivered nothing since {@code nanos}, when its reader had submitted everything. */
     default boolean isIdleSince(long connection, long nanos) {
         return true;

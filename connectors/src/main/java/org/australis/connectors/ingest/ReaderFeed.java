@@ -1,8 +1,10 @@
 package org.australis.connectors.ingest;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputReader;
@@ -42,6 +44,9 @@ final class ReaderFeed implements RowFeed {
 
     /** Null for files, which are read whole and so have no late rows. */
     private final @Nullable DisorderFilter filter;
+
+    /** The open connections that have had an accepted row or a new marker. */
+    private final Set<Long> usedConnections = new HashSet<>();
 
     private ReadState state;
     private long earliestMarker = Timestamps.END;
@@ -114,6 +119,12 @@ final class ReaderFeed implements RowFeed {
         if (liveInput != null
                 && earliestTime < Math.max(options.computeClockBoundary(), filter.computeIdleBoundary())) {
             liveInput.recordBacklog();
+        }
+        if (earliestTime != Timestamps.END) {
+            usedConnections.add(chunk.getConnection());
+        }
+        if (liveInput != null && chunk.endsConnection() && !usedConnections.remove(chunk.getConnection())) {
+            liveInput.recordEmptyConnection();
         }
         endOrderedLoss(filter);
         confirmProposal(filter, Math.max(state.connectionCount(), chunk.getConnection()));
