@@ -7,6 +7,7 @@ import static org.australis.cli.SpooledRowsTest.startFollowing;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,6 +49,33 @@ class AgentRestartTest extends SingleNodeFixture {
         appendText(file, formatTime(8) + ",1,80\n");
         try (CommandProcess _ = startFollowing("repeated", file)) {
             assertThat(readRecordUntil("repeated", 7)).isEqualTo("1,11,0 1,11,30 1,11,40 1,11,60");
+        }
+    }
+
+    /** The first run extends only stream 2, since its marker is before the boundary of stream 1. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestartContinuesAStreamThatItsInputHasNotYetExtended(boolean skipsCommittedSpans) throws Exception {
+        String table = "unextended_" + skipsCommittedSpans;
+        createTable(table, 1, 2);
+        runCommand("ingest", table, writeFile("1,1,10"), "--until", formatTime(4)).assertSuccess();
+        runCommand("ingest", table, writeFile("1,2,11")).assertSuccess();
+        Path file = writeFile("1,1,10", "1,2,11", "2,2,21");
+        appendText(file, "#end " + formatTime(3) + "\n");
+        String[] options = {"--marker=#end", "--on-gap=abandon", "--resume=" + skipsCommittedSpans};
+        try (CommandProcess _ = startFollowing(table, file, options)) {
+            readRecordUntil(table, 3);
+        }
+        // A fatal bad row ends this run after it has deleted the spool of the first.
+        String text = Files.readString(file);
+        appendText(file, formatTime(5) + ",1,x\n");
+        runCommand("ingest", table, file, "--follow", options[0], options[1], options[2])
+                .assertFailure("'x'");
+        Files.writeString(
+                file, text + formatTime(5) + ",1,50\n#end " + formatTime(6) + "\n#end " + formatTime(8) + "\n");
+        try (CommandProcess _ = startFollowing(table, file, options)) {
+            assertThat(readRecordUntil(table, 8).split(" "))
+                    .containsExactlyInAnyOrder("1,11,10", "2,12,11", "2,12,21", "1,11,50");
         }
     }
 

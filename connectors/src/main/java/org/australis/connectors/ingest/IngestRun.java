@@ -49,6 +49,9 @@ final class IngestRun implements AutoCloseable {
     private final RunSpool spool;
     private final SegmentSender sender;
 
+    /** Null unless a later run can continue the input. */
+    private final @Nullable StartRecorder startRecorder;
+
     /** The streams of files, which are acquired once all rows are read. */
     private final Set<StreamDescription> fileStreams = new LinkedHashSet<>();
 
@@ -88,6 +91,9 @@ final class IngestRun implements AutoCloseable {
         cutter = new SegmentCutter(table, continuity, options.continuity().skipsCommittedSpans(), options.mode());
         acquirer = new StreamAcquirer(context, options, recovery, cutter, heldRows, continuity, captureRecovery);
         spool = new RunSpool(context, options, directory, cursor, continuity, progress, recovery::reportHole);
+        startRecorder = directory == null || cursor == null
+                ? null
+                : new StartRecorder(directory, cursor, spool.source, continuity, progress);
         sender = new SegmentSender(
                 options,
                 spool.source,
@@ -279,6 +285,9 @@ final class IngestRun implements AutoCloseable {
             cutter.listCursors().forEach(StreamCursor::detectGap);
         }
         spool.listStreams(acquirer.getStreams());
+        if (startRecorder != null) {
+            startRecorder.recordStreams(cutter.listCursors());
+        }
         if (!rows.isEmpty() && (spool.getCursor() != null || continuity.followsGap())) {
             spool.listStartBoundaries(cutter.listCursors(), heldRows.ownRows.getNextTime());
         }

@@ -21,6 +21,7 @@ final class RecoveredSpool {
     final Source source;
     final RunDirectory.InputState inputState;
     final @Nullable InputCursor cursor;
+    final StartRecorder.@Nullable RunStart start;
     final CompletableFuture<Void> completion;
 
     /** The rows that no segment has and that this run has not taken, by stream. */
@@ -41,6 +42,7 @@ final class RecoveredSpool {
         heldEnd = findRowsEnd(source.getRecovery().heldRows());
         inputState = directory.readInputState();
         startBoundaries = directory.readStartBoundaries();
+        start = directory.readRunStart();
         cursor = source.getRecovery().cursor().isEmpty()
                 ? null
                 : InputCursor.decodeCursor(source.getRecovery().cursor());

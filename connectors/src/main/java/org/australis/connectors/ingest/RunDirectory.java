@@ -29,6 +29,7 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
     private static final String INPUT_STATE = "input.v2.json";
     private static final String TABLE_CREATION_TIME = "table.v1.json";
     private static final String START_BOUNDARIES = "start-boundaries.v1.json";
+    private static final String RUN_START = "start.v1.json";
     private static final String LEGACY_INPUT_STATE = "input.v1.json";
 
     /** What later runs do with the held rows of a run. The names are stored. */
@@ -113,6 +114,15 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
     Map<String, Long> readStartBoundaries() {
         StartBoundaries content = StateFiles.readFile(path.resolve(START_BOUNDARIES), StartBoundaries.class);
         return content == null ? Map.of() : content.boundariesByStream();
+    }
+
+    void storeRunStart(StartRecorder.RunStart start) {
+        StateFiles.replaceFile(path.resolve(RUN_START), start);
+    }
+
+    /** Returns null if the run had no stream of another input, and for the spools of earlier releases. */
+    StartRecorder.@Nullable RunStart readRunStart() {
+        return StateFiles.readFile(path.resolve(RUN_START), StartRecorder.RunStart.class);
     }
 
     void storeTableCreationTime(long time) {

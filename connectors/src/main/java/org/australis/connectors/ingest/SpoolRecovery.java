@@ -193,6 +193,14 @@ final class SpoolRecovery implements AutoCloseable {
         return new ResumePoint(boundary, presentSpans, abandonedSpans, history, sentEnd, heldEnd, gapEnd, status);
     }
 
+    /** Returns whether an earlier run of the input {@code inputId} needed no takeover to continue a stream from {@code boundary}. */
+    boolean hasContinuedStream(@Nullable String inputId, String stream, long boundary) {
+        return listInputSpools(inputId).stream()
+                .anyMatch(spool -> spool.start != null
+                        && spool.start.hasBoundary(stream, boundary)
+                        && spool.start.continuedStreams().contains(stream));
+    }
+
     /** Moves the held rows of a resumed stream to {@code heldRows}, or to a file if their span is committed. {@code overlap} is the user's. */
     void takeHeldRows(String stream, ResumePoint point, HeldRows heldRows, @Nullable Overlap overlap) {
         for (RecoveredSpool spool : openSpools.values()) {
@@ -291,6 +299,12 @@ final class SpoolRecovery implements AutoCloseable {
                 progress.requireNoFailure();
             }
         }
+    }
+
+    private List<RecoveredSpool> listInputSpools(@Nullable String inputId) {
+        return openSpools.values().stream()
+                .filter(spool -> inputId != null && inputId.equals(spool.inputState.inputId()))
+                .toList();
     }
 
     private void closeSpool(RecoveredSpool spool) {

@@ -249,7 +249,7 @@ final class StreamAcquirer implements ChunkFilter {
             StreamDescription stream = streams.get(index);
             ResumePoint point = points.get(index);
             StreamCursor cursor = cutter.addStream(stream, point);
-            if (isTakenOver(point) || mayLackSkippedRows(stream, point)) {
+            if (isTakenOver(stream, point) || mayLackSkippedRows(stream, point)) {
                 cursor.beginTakeover();
             }
             recovery.takeHeldRows(
@@ -310,11 +310,12 @@ final class StreamAcquirer implements ChunkFilter {
     }
 
     /** Where an input begins says nothing of a stream that only a later row names, unless both have had the same predecessor. */
-    private boolean isTakenOver(ResumePoint point) {
+    private boolean isTakenOver(StreamDescription stream, ResumePoint point) {
         return options.streams().isEmpty()
                 && !options.mode().isFinite()
                 && !point.isUnused()
-                && !predecessorIds.contains(point.history().inputId());
+                && !predecessorIds.contains(point.history().inputId())
+                && !recovery.hasContinuedStream(continuity.getInputId(), stream.name(), point.boundary());
     }
 
     private boolean mayLackSkippedRows(StreamDescription stream, ResumePoint point) {

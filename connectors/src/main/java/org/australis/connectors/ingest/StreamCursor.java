@@ -68,6 +68,11 @@ final class StreamCursor {
         }
     }
 
+    /** Returns whether the next run must begin with a takeover too, since no step has passed a row that ends it. */
+    boolean needsTakeover() {
+        return takeover != null || (firstRowTime != Timestamps.END && boundary <= firstRowTime);
+    }
+
     /** Records a gap after the resume point as soon as the input lacks a proof, so that a run that ends before its next step leaves it. */
     void detectGap() {
         long start = resumePoint.boundary();
