@@ -9,9 +9,11 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -107,26 +109,74 @@ class AgentRestartTest extends SingleNodeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N3161", withExceptions = AssertionError.class)
     void theNextRunCompletesAnInterruptedComparison() throws Exception {
-        createTable("interrupted", 1);
-        runCommand("ingest", "interrupted", writeFile("1,1,10", "3,1,30")).assertSuccess();
-        Path file = writeFile("1,1,11", "3,1,30", "5,1,50", "7,1,70");
-        try (CommandProcess agent = startCommand("ingest", "interrupted", file, "--follow", "--marker=#end")) {
-            agent.waitForOutput("rows read 4");
-        }
+        Path file = interruptComparison("interrupted");
         appendText(file, "#end " + formatTime(8) + "\n");
         try (CommandProcess agent = startCommand("ingest", "interrupted", file, "--follow", "--marker=#end")) {
             assertThat(agent.waitForOutput("already committed|acknowledged 2").group())
                     .isEqualTo("already committed");
+            assertThat(agent.waitForExit()).isOne();
+        }
+        assertThat(closeAndReadRecord("interrupted")).isEqualTo("1,11,10 1,11,30");
+        assertThat(directory.resolve("spool/interrupted.rejected.jsonl"))
+                .content()
+                .hasLineCount(4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N3161", withExceptions = AssertionError.class)
+    void anotherInputDoesNotSendTheRowsOfAnInterruptedComparison() throws Exception {
+        interruptComparison("superseded");
+        runCommand("ingest", "superseded", writeFile("9,1,90"), "--close").assertSuccess();
+        assertThat(readRecord("superseded")).isEqualTo("1,11,10 1,11,30 1,11,90");
+    }
+
+    /** Each of two killed runs holds a part of the repeated block. */
+    @Test
+    void aRepetitionAcrossRestartsRejectsNoRow() throws Exception {
+        createTable("reassembled", 1);
+        runCommand("ingest", "reassembled", writeFile("1,1,10", "2,1,20", "3,1,30"))
+                .assertSuccess();
+        Path file = writeFile();
+        for (String rows : List.of(formatTime(3) + ",1,30\n", formatTime(1) + ",1,10\n")) {
+            appendText(file, rows);
+            try (CommandProcess agent = startCommand("ingest", "reassembled", file, "--follow", "--marker=#end")) {
+                agent.waitForOutput("rows read 1");
+            }
+        }
+        appendText(file, formatTime(5) + ",1,50\n" + formatTime(2) + ",1,20\n#end " + formatTime(8) + "\n");
+        try (CommandProcess _ = startCommand("ingest", "reassembled", file, "--follow", "--marker=#end")) {
+            assertThat(readRecordUntil("reassembled", 7)).isEqualTo("1,11,10 1,11,20 1,11,30 1,11,50");
+        }
+        assertThat(directory.resolve("spool/reassembled.rejected.jsonl")).doesNotExist();
+    }
+
+    /** The backfill deletes the spool with the first row, so the rest of the block would seem to differ from the record. */
+    @Test
+    void aBlockIsNotComparedOnceAnotherInputHasTakenAPartOfIt() throws Exception {
+        createTable("divided", 1);
+        Path backfill = writeFile("1,1,10", "2,1,20", "3,1,30");
+        runCommand("ingest", "divided", backfill).assertSuccess();
+        Path file = writeFile();
+        for (String rows : List.of(formatTime(2) + ",1,20\n", formatTime(1) + ",1,10\n" + formatTime(5) + ",1,50\n")) {
+            appendText(file, rows);
+            try (CommandProcess agent = startCommand("ingest", "divided", file, "--follow", "--marker=#end")) {
+                agent.waitForOutput("rows read " + rows.lines().count());
+            }
+        }
+        runCommand("ingest", "divided", backfill).assertSuccess();
+        appendText(file, formatTime(3) + ",1,30\n#end " + formatTime(8) + "\n");
+        try (CommandProcess _ = startCommand("ingest", "divided", file, "--follow", "--marker=#end")) {
+            assertThat(readRecordUntil("divided", 7)).isEqualTo("1,11,10 1,11,20 1,11,30 1,11,50");
         }
     }
 
     /** With a marker at 2 s, the first run has compared the first row. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void theUncomparedRowsOfAKilledRunGoToTheRejectedFile(boolean hasComparedRow) throws Exception {
-        String table = "uncompared_" + hasComparedRow;
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void theUncomparedRowsOfAKilledRunGoToTheRejectedFile(boolean hasComparedRow, boolean skipsCommittedSpans)
+            throws Exception {
+        String table = "uncompared_" + hasComparedRow + "_" + skipsCommittedSpans;
         createTable(table, 1);
         runCommand("ingest", table, writeFile("1,1,10", "3,1,30")).assertSuccess();
         Path file = writeFile("1,1,10");
@@ -135,8 +185,12 @@ class AgentRestartTest extends SingleNodeFixture {
             agent.waitForOutput("rows read 2" + (hasComparedRow ? ".*acknowledged 1" : ""));
         }
         appendText(file, formatTime(5) + ",1,50\n#end " + formatTime(8) + "\n");
-        try (CommandProcess _ = startCommand("ingest", table, file, "--follow", "--marker=#end")) {
-            assertThat(readRecordUntil(table, 7)).isEqualTo("1,11,10 1,11,30 1,11,50");
+        if (skipsCommittedSpans) {
+            try (CommandProcess _ = startCommand("ingest", table, file, "--follow", "--marker=#end", "--resume")) {
+                assertThat(readRecordUntil(table, 7)).isEqualTo("1,11,10 1,11,30 1,11,50");
+            }
+        } else {
+            runCommand("ingest", table, file, "--follow", "--marker=#end").assertFailure("already committed");
         }
         assertThat(directory.resolve("spool/" + table + ".rejected.jsonl"))
                 .content()
@@ -155,6 +209,17 @@ class AgentRestartTest extends SingleNodeFixture {
                 .content()
                 .hasLineCount(1)
                 .containsPattern("\"n\": ?11");
+    }
+
+    /** Returns a file whose first row differs from the record, and whose killed follower has not seen a marker. */
+    private static Path interruptComparison(String table) throws Exception {
+        createTable(table, 1);
+        runCommand("ingest", table, writeFile("1,1,10", "3,1,30")).assertSuccess();
+        Path file = writeFile("1,1,11", "3,1,30", "5,1,50", "7,1,70");
+        try (CommandProcess agent = startCommand("ingest", table, file, "--follow", "--marker=#end")) {
+            agent.waitForOutput("rows read 4");
+        }
+        return file;
     }
 
     private static CommandResult repeatOverlappingFile(String table) throws Exception {

@@ -29,6 +29,7 @@ final class Continuity {
     /** A row of a followed file before this time is late for the content that a break has ended. */
     private final long precedingBoundary;
 
+    private final @Nullable InputCursor startCursor;
     private @Nullable String inputId;
     private @Nullable Overlap overlap;
     private boolean followsGap;
@@ -60,6 +61,7 @@ final class Continuity {
         this.maxDisorderNanos = maxDisorderNanos;
         this.mode = mode;
         this.options = options;
+        startCursor = cursor;
         DisorderFilter.State times =
                 cursor == null ? DisorderFilter.State.INITIAL : cursor.state().times();
         earliestRowTime = times.earliestTime();
@@ -120,6 +122,11 @@ final class Continuity {
         if (overlap == Overlap.REPEAT && !options.skipsCommittedSpans()) {
             comparedRowTime = Math.min(comparedRowTime, time);
         }
+    }
+
+    /** Returns whether the run has the cluster compare each row of a present span. After a break, such a row may be late instead. */
+    boolean comparesRows() {
+        return !followsGap && overlap != Overlap.CONTINUE && !options.skipsCommittedSpans();
     }
 
     boolean isOverlapAmbiguous(ResumePoint point) {
@@ -230,7 +237,8 @@ final class Continuity {
         }
         // One partition may lack records of the spans that the others repeat.
         long partitionsStart = Math.min(startBoundary, options.completeFrom());
-        return Math.min(point.boundary(), mode == Mode.TOPIC && !mayFeedRepeat ? partitionsStart : resumedRowsEnd);
+        long rowsStart = Math.min(resumedRowsEnd, point.recoveredFrom());
+        return Math.min(point.boundary(), mode == Mode.TOPIC && !mayFeedRepeat ? partitionsStart : rowsStart);
     }
 
     /** Returns whether a row before the boundary of {@code point} is late. Otherwise it repeats or fills a span. {@code firstRowTime} is in input order. */
@@ -265,6 +273,12 @@ final class Continuity {
 
     long getEarliestRowTime() {
         return earliestRowTime;
+    }
+
+    /** Returns the cursor at which the run has begun, or null if the input has none. */
+    @Nullable
+    InputCursor getStartCursor() {
+        return startCursor;
     }
 
     @Nullable

@@ -137,6 +137,9 @@ final class IngestRun implements AutoCloseable {
             Validity validity = findValidity(exception);
             hasContradiction = validity == Validity.INVALID;
             spool.keepSpool(canSkipContradiction() ? Validity.REPLACEABLE : validity);
+            if (hasContradiction && !canSkipContradiction() && spool.getCursor() != null) {
+                recovery.invalidateSpools(continuity.getInputId());
+            }
             if (progress.waitForOutcomes(OUTCOME_TIMEOUT_NANOS)) {
                 acknowledged.removeIntents();
             }

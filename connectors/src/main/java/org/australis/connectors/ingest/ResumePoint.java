@@ -16,6 +16,7 @@ import org.australis.protocol.admin.ClusterStatus.StreamStatus;
  *     spans that this machine does not know.
  * @param heldEnd the nanosecond after the latest row that the input of {@code boundary} has left in a spool, or BEGINNING
  * @param gapEnd the end of a gap that another input has begun after {@code boundary} and left unfinished, or BEGINNING
+ * @param recoveredFrom the time from which the spools hold every row that earlier runs of this run's input have read, or END
  */
 record ResumePoint(
         long boundary,
@@ -25,6 +26,7 @@ record ResumePoint(
         long sentEnd,
         long heldEnd,
         long gapEnd,
+        long recoveredFrom,
         StreamStatus status) {
     /** The state in a status that this machine's history has replaced. */
     static final String STORED_STATE = "unknown";

@@ -1,6 +1,7 @@
 package org.australis.connectors.ingest;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -160,7 +161,8 @@ final class SpoolRecovery implements AutoCloseable {
     }
 
     /** Combines the spools of an acquired stream with its history and its status. */
-    ResumePoint resumeStream(StreamDescription description, @Nullable String ownInputId) {
+    ResumePoint resumeStream(StreamDescription description, Continuity input) {
+        String ownInputId = input.getInputId();
         StreamStatus status = target.getStatus(description.name());
         String stream = description.name();
         boundaryFile.recordStart(stream, description.start());
@@ -190,7 +192,8 @@ final class SpoolRecovery implements AutoCloseable {
                 gapEnd = Math.max(gapEnd, spool.findGapEnd(Objects.equals(inputId, history.inputId())));
             }
         }
-        return new ResumePoint(boundary, presentSpans, abandonedSpans, history, sentEnd, heldEnd, gapEnd, status);
+        long recoveredFrom = findRecoveredFrom(input, stream, boundary);
+        return new ResumePoint(boundary, presentSpans, abandonedSpans, history, sentEnd, heldEnd, gapEnd, recoveredFrom, status);
     }
 
     /** Returns whether an earlier run of the input {@code inputId} needed no takeover to continue a stream from {@code boundary}. */
@@ -201,13 +204,26 @@ final class SpoolRecovery implements AutoCloseable {
                         && spool.start.continuedStreams().contains(stream));
     }
 
-    /** Moves the held rows of a resumed stream to {@code heldRows}, or to a file if their span is committed. {@code overlap} is the user's. */
-    void takeHeldRows(String stream, ResumePoint point, HeldRows heldRows, @Nullable Overlap overlap) {
+    /**
+     * Moves the held rows of a resumed stream to {@code heldRows}, or to a file if their span is committed and the run cannot compare it.
+     * {@code overlap} is the user's. Returns the time of the earliest row that is left to compare, or END.
+     */
+    long takeHeldRows(String stream, ResumePoint point, @Nullable String ownInputId, HeldRows heldRows, @Nullable Overlap overlap) {
+        long repeatedTime = Timestamps.END;
+        List<RecoveredSpool> ownSpools = listInputSpools(ownInputId);
         for (RecoveredSpool spool : openSpools.values()) {
             Batch rows = spool.selectUnsentRows(stream, spool.takeHeldRows(stream), findSentBoundary(stream));
             Overlap known = spool.cursor != null && spool.cursor.overlap() != null ? spool.cursor.overlap() : overlap;
             Batch newRows = rows.slice(point.boundary(), Timestamps.END);
             heldRows.addRecoveredRows(spool.inputState, known, newRows, point.boundary());
+            if (point.recoveredFrom() < point.boundary() && ownSpools.contains(spool)) {
+                Batch repeatedRows = rows.slice(point.recoveredFrom(), point.boundary());
+                heldRows.ownRows.addRows(repeatedRows);
+                repeatedTime = Arrays.stream(repeatedRows.times(), 0, repeatedRows.rowCount())
+                        .filter(time -> !point.isAbandoned(time))
+                        .reduce(repeatedTime, Math::min);
+                rows = rows.slice(Timestamps.BEGINNING, point.recoveredFrom());
+            }
             for (Span span : point.abandonedSpans().toList()) {
                 progress.storeAbandonedRows(rows.slice(span.from(), span.to()));
             }
@@ -215,6 +231,14 @@ final class SpoolRecovery implements AutoCloseable {
                 progress.storeRecoveredRows(rows.slice(span.from(), span.to()), span.to());
             }
         }
+        return repeatedTime;
+    }
+
+    /** Keeps later runs from sending the rows that earlier runs of the input {@code inputId} have left. */
+    void invalidateSpools(@Nullable String inputId) {
+        listInputSpools(inputId)
+                .forEach(spool ->
+                        spool.directory.storeInputState(spool.inputState.withValidity(RunDirectory.Validity.INVALID)));
     }
 
     /** Reports the parts of {@code hole} that no recovered segment fills. Any thread may call it. */
@@ -299,6 +323,34 @@ final class SpoolRecovery implements AutoCloseable {
                 progress.requireNoFailure();
             }
         }
+    }
+
+    /**
+     * Returns {@link ResumePoint#recoveredFrom}. It follows the runs of {@code input} back, for as long as their spools exist and
+     * they have compared the stream up to the same {@code boundary}.
+     */
+    private long findRecoveredFrom(Continuity input, String stream, long boundary) {
+        InputCursor cursor = input.getStartCursor();
+        if (cursor == null || cursor.followsGap() || input.getOverlap() == Overlap.CONTINUE) {
+            return Timestamps.END;
+        }
+        long sequenceNumber = cursor.sequenceNumber();
+        long rowsStart = Timestamps.END;
+        long segmentsEnd = Timestamps.BEGINNING;
+        for (RecoveredSpool spool : listInputSpools(cursor.inputId()).reversed()) {
+            segmentsEnd = Math.max(
+                    segmentsEnd, spool.source.getRecovery().boundaries().getOrDefault(stream, Timestamps.BEGINNING));
+            if (spool.cursor != null
+                    && spool.cursor.sequenceNumber() == sequenceNumber
+                    && spool.inputState.validity() != RunDirectory.Validity.INVALID
+                    && spool.start != null
+                    && spool.start.hasBoundary(stream, boundary)
+ && spool.start.comparedStreams().contains(stream)) {
+                sequenceNumber = spool.start.sequenceNumber();
+                rowsStart = spool.start.resumedRowsEnd();
+            }
+        }
+        return Math.max(rowsStart, segmentsEnd);
     }
 
     private List<RecoveredSpool> listInputSpools(@Nullable String inputId) {

@@ -20,12 +20,14 @@ final class StartRecorder {
      * @param resumedRowsEnd the nanosecond after the latest row before that cursor, or BEGINNING
      * @param boundariesByStream the boundaries that those streams had then
      * @param continuedStreams those of them for which the input needs no takeover
+     * @param comparedStreams those of them whose earlier rows leave the spool only for a segment, unless their span is abandoned or lost
      */
     record RunStart(
             long sequenceNumber,
             long resumedRowsEnd,
             Map<String, Long> boundariesByStream,
-            Set<String> continuedStreams) {
+            Set<String> continuedStreams,
+ Set<String> comparedStreams) {
         boolean hasBoundary(String stream, long boundary) {
             return Long.valueOf(boundary).equals(boundariesByStream.get(stream));
         }
@@ -45,7 +47,7 @@ final class StartRecorder {
         this.continuity = continuity;
         this.progress = progress;
         long rowsEnd = Timestamps.add(cursor.state().times().latestTime(), 1);
-        start = new RunStart(cursor.sequenceNumber(), rowsEnd, new HashMap<>(), new HashSet<>());
+        start = new RunStart(cursor.sequenceNumber(), rowsEnd, new HashMap<>(), new HashSet<>(), new HashSet<>());
     }
 
     /** Call it before rows of {@code cursors} are held. It writes only if something is new. */
@@ -57,6 +59,9 @@ final class StartRecorder {
                 String stream = cursor.stream.name();
                 hasChanged |= start.boundariesByStream().put(stream, point.boundary()) == null;
                 hasChanged |= !cursor.needsTakeover() && start.continuedStreams().add(stream);
+                if (continuity.comparesRows() && point.presentSpans().contains(Timestamps.BEGINNING, point.boundary())) {
+                    hasChanged |= start.comparedStreams().add(stream);
+                }
             }
         }
         if (hasChanged) {

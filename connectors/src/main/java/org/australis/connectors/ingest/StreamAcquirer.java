@@ -53,7 +53,7 @@ final class StreamAcquirer implements ChunkFilter {
     /** Once these are spent, a stale status costs only a resend of committed rows. */
     private int remainingRefreshCount = 10;
 
-    /** The time of this run's first row in input order, or END. */
+    /** The time of this run's first row in input order, or END. The repeated rows of its earlier runs precede it. */
     private long firstRowTime = Timestamps.END;
 
     StreamAcquirer(
@@ -240,7 +240,7 @@ final class StreamAcquirer implements ChunkFilter {
             refreshStatuses(streams);
         }
         List<ResumePoint> points = streams.stream()
-                .map(stream -> recovery.resumeStream(stream, continuity.getInputId()))
+                .map(stream -> recovery.resumeStream(stream, continuity))
                 .toList();
         if (predecessorIds.isEmpty()) {
             findPredecessors(points);
@@ -252,8 +252,12 @@ final class StreamAcquirer implements ChunkFilter {
             if (isTakenOver(stream, point) || mayLackSkippedRows(stream, point)) {
                 cursor.beginTakeover();
             }
-            recovery.takeHeldRows(
-                    stream.name(), point, heldRows, options.continuity().overlap());
+            long repeatedTime = recovery.takeHeldRows(
+                    stream.name(), point, continuity.getInputId(), heldRows, options.continuity().overlap());
+            if (repeatedTime != Timestamps.END) {
+                firstRowTime = Math.min(firstRowTime, repeatedTime);
+                cursor.recordRow(repeatedTime);
+            }
             acquiredStreams.add(stream.name());
         }
     }

@@ -24,6 +24,7 @@ class ContinuityTest {
             Timestamps.BEGINNING,
             Timestamps.BEGINNING,
             Timestamps.BEGINNING,
+            Timestamps.END,
             new StreamStatus(
                     "t",
                     "2",

@@ -69,6 +69,7 @@ class SegmentCutterTest {
                         committedFrontier,
                         Timestamps.BEGINNING,
                         Timestamps.BEGINNING,
+                        Timestamps.END,
                         new StreamStatus(
                                 "t",
                                 name,
