@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.core.time.Span;
 import org.australis.runtime.ClusterDirectory;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A followed file is rotated, truncated or corrected. */
 @Timeout(90)
@@ -110,6 +112,60 @@ class RotationTest extends SingleNodeFixture {
         }
         Files.writeString(file, formatRows("0.5,2,5", "5,1,50", "7,1,70", "9,1,90"));
         assertGapAfterTruncation("crossed", file);
+    }
+
+    /** The first row may be late, so the rows that the earlier file may have had from second 20 on still leave a gap. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void olderRowsOfANewStreamAreSentAfterATruncation(boolean hasRestart) throws Exception {
+        String table = "reused_" + hasRestart;
+        createTable(table, 1, 2);
+        Path file = followAndTruncateFile(table);
+        runCommand("ingest", table, writeFile(), "--stream=1", "--close").assertSuccess();
+        appendText(file, formatSecondStream(0, 5, 10));
+        if (hasRestart) {
+            try (CommandProcess agent = startCommand("ingest", table, file, "--follow", "--on-gap=abandon")) {
+                agent.waitForOutput("boundary \\S+00:09Z");
+                readRecordUntil(table, 9);
+            }
+        }
+        appendText(file, formatSecondStream(15, 25, 30, 35));
+        try (CommandProcess _ = startCommand("ingest", table, file, "--follow", "--on-gap=abandon")) {
+            assertThat(readRecordUntil(table, 34).split(" "))
+                    .containsExactlyInAnyOrder("1,11,10", "1,11,210", "2,12,5", "2,12,10", "2,12,15", "2,12,30");
+        }
+        Span gap = GapTest.createSpan(20, 26);
+        assertThat(listStatuses(table).getLast().abandonedSpans())
+                .hasSize(2)
+                .endsWith(new Span(gap.from(), gap.to() + 1));
+    }
+
+    @Test
+    @ExpectedToFail(value = "N3283", withExceptions = AssertionError.class)
+    void olderRowsOfAUsedStreamAreSentAfterATruncation() throws Exception {
+        createTable("reassigned", 1, 2);
+        runCommand("ingest", "reassigned", writeFile("0,2,0")).assertSuccess();
+        Path file = followAndTruncateFile("reassigned");
+        appendText(file, formatSecondStream(5, 10, 15, 25, 30));
+        try (CommandProcess _ = startCommand("ingest", "reassigned", file, "--follow", "--on-gap=abandon")) {
+            assertThat(readRecordUntil("reassigned", 20)).contains("2,12,15");
+        }
+    }
+
+    /** Returns a file that was followed up to second 20 of stream 1, and now has only a header. */
+    private static Path followAndTruncateFile(String table) throws Exception {
+        Path file = writeFile("1,1,10");
+        appendText(file, formatTime(21) + ",1,210\n");
+        try (CommandProcess agent = startCommand("ingest", table, file, "--follow")) {
+            agent.waitForOutput("acknowledged 1; boundary \\S+00:20Z");
+        }
+        return Files.writeString(file, formatRows());
+    }
+
+    private static String formatSecondStream(int... seconds) {
+        return Arrays.stream(seconds)
+                .mapToObj(second -> formatTime(second) + ",2," + second + "\n")
+                .collect(Collectors.joining());
     }
 
     @Test

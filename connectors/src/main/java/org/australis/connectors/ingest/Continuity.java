@@ -162,9 +162,7 @@ final class Continuity {
         // compared.
         boolean beginsWithProducer = (!followsGap && mode != Mode.TOPIC) || options.overlap() == Overlap.REPEAT;
         boolean isCompared = comparedRowTime != Timestamps.END;
-        long rowsFrom = isCompared && mode == Mode.FOLLOWED_FILE
-                ? Math.min(completeFrom, Timestamps.add(comparedRowTime + 1, maxDisorderNanos))
-                : completeFrom;
+        long rowsFrom = findRowsStart();
         boolean followsEmptySpan = point.history().emptySpans().stream().anyMatch(span -> span.to() == start);
         // A row within --max-disorder of the start may have been written after a row that the stream lacks.
         boolean precedesAllRows = mode.isFinite()
@@ -194,12 +192,47 @@ final class Continuity {
                 || (options.overlap() == Overlap.REPEAT && earliestRowTime < point.heldEnd() && !mayBeginLate)) {
             return Math.max(start, resumeTime);
         }
-        long provenFrom = Math.min(options.completeFrom(), Math.min(rowsFrom, inputEnd));
+        long provenFrom = Math.min(findProvenStart(), findOlderRowsStart(point));
         boolean isDeclared = declaresGapsEmpty || options.isCompleteFromBoundary() || (point.isUnused() && !followsGap);
         // Held rows within a gap of one stream declare nothing for another.
         long gapEnd = endsAtHeldRows ? latestGapEnd : point.gapEnd();
         long declaredFrom = Math.max(point.sentEnd(), Math.min(gapEnd, finalBoundary));
         return isDeclared ? Math.min(provenFrom, declaredFrom) : provenFrom;
+    }
+
+    private long findRowsStart() {
+        return comparedRowTime != Timestamps.END && mode == Mode.FOLLOWED_FILE
+                ? Math.min(completeFrom, Timestamps.add(comparedRowTime + 1, maxDisorderNanos))
+                : completeFrom;
+    }
+
+    /** Returns the time after which the input has every row, whatever has preceded it. */
+    private long findProvenStart() {
+        return Math.min(options.completeFrom(), Math.min(findRowsStart(), inputEnd));
+    }
+
+    /**
+     * Returns the time from which a file has every row of a new stream up to {@link #precedingBoundary}, or END. Its first row is either
+     * late, and then the unread rows are after that boundary, or it bounds them itself.
+     */
+    private long findOlderRowsStart(ResumePoint point) {
+        long start = findOlderRowsStart();
+        return start != Timestamps.END
+                        && point.boundary() <= precedingBoundary
+                        && (point.isUnused() || hasExtendedStream(point))
+                ? start
+                : Timestamps.END;
+    }
+
+    private long findOlderRowsStart() {
+        Long precedingStart = startCursor == null ? null : startCursor.precedingStart();
+        if (precedingStart == null || options.isCompleteFromBoundary()) {
+            return Timestamps.END;
+        }
+        // The cursor has only the earliest row, which may follow the first.
+        long firstRowEnd = Timestamps.add(Timestamps.add(earliestRowTime, 1), maxDisorderNanos);
+        long start = Math.max(precedingStart, Timestamps.add(firstRowEnd, maxDisorderNanos));
+        return start < precedingBoundary ? start : Timestamps.END;
     }
 
     /** Returns where a gap after the boundary of {@code point} would begin. Without a status, another machine's run has probably sent the span that the input omits. */
@@ -221,8 +254,17 @@ final class Continuity {
                 .orElse(time);
     }
 
+    /** Like {@link #skipLostSpan(long)}. A stream that has been extended with older rows also lacks the unread ones of the earlier file. */
+    long skipLostSpan(ResumePoint point, long time) {
+        boolean followsOlderRows = time >= precedingBoundary && findOlderRowsStart(point) != Timestamps.END;
+        return skipLostSpan(followsOlderRows ? Math.max(time, findProvenStart()) : time);
+    }
+
     /** Returns the next start or end of a lost span, or END. No step may cross it. */
     long findLossEdgeAfter(long time) {
+        if (time < precedingBoundary && findOlderRowsStart() != Timestamps.END) {
+            return precedingBoundary;
+        }
         return lostSpans.stream()
                 .flatMapToLong(span -> LongStream.of(span.from(), span.to()))
                 .filter(edge -> edge > time)

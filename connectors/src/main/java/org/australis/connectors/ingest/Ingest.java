@@ -150,19 +150,21 @@ public final class Ingest implements Closeable {
     /** Stores and returns the cursor of a new input at the start of the current file. A gap separates it from {@code previous}. */
     private InputCursor beginFile(FollowedFile file, String key, @Nullable InputCursor previous) throws IOException {
         long precedingBoundary = Timestamps.BEGINNING;
+        long precedingStart = Timestamps.END;
         if (previous != null) {
             messages.accept(
                     key + " may have been rotated or truncated before an agent read it; reading it from its start");
             precedingBoundary = Math.max(
                     previous.findPrecedingBoundary(), previous.state().times().boundary());
+            precedingStart = options.continuity().declaresStart() ? Timestamps.END : previous.findCompleteStart();
         }
-        return storeNewCursor(key, previous, previous != null, null, file.createInitialState(), precedingBoundary);
+        return storeNewCursor(key, previous, previous != null, null, file.createInitialState(), precedingBoundary, precedingStart);
     }
 
     /** Like {@link #beginFile}, for an input that replaces the rejected one of {@code last}. */
     private InputCursor repeatFile(FollowedFile file, String key, InputCursor last) throws IOException {
         return storeNewCursor(
-                key, last, last.followsGap(), null, file.createInitialState(), last.findPrecedingBoundary());
+                key, last, last.followsGap(), null, file.createInitialState(), last.findPrecedingBoundary(), Timestamps.END);
     }
 
     /**
@@ -179,7 +181,7 @@ public final class Ingest implements Closeable {
         messages.accept(
                 key + " lacks committed rows or has others; skipping its committed spans, after which a gap follows");
         ReadState state = file.createInitialState().withLossFrom(run.findCommittedEnd());
-        return storeNewCursor(key, last, true, ContinuityOptions.Overlap.REPEAT, state, last.findPrecedingBoundary());
+        return storeNewCursor(key, last, true, ContinuityOptions.Overlap.REPEAT, state, last.findPrecedingBoundary(), Timestamps.END);
     }
 
     private InputCursor storeNewCursor(
@@ -188,7 +190,8 @@ public final class Ingest implements Closeable {
             boolean followsGap,
             ContinuityOptions.@Nullable Overlap overlap,
             ReadState state,
-            long precedingBoundary) {
+            long precedingBoundary,
+ long precedingStart) {
         long number = previous == null ? 1 : previous.sequenceNumber() + 1;
         InputCursor cursor = new InputCursor(
                 key,
@@ -198,6 +201,7 @@ public final class Ingest implements Closeable {
                 overlap,
                 state,
                 precedingBoundary == Timestamps.BEGINNING ? null : precedingBoundary,
+                precedingStart < precedingBoundary ? precedingStart : null,
                 false);
         if (options.usesSpool()) {
             getContext().registry().storeCursor(cursor);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.australis.connectors.ingest.ContinuityOptions.Overlap;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param followsGap whether lines before that sequence may be missing
  * @param overlap how that sequence relates to the rows that earlier ones have left, or null if that is unknown
  * @param precedingBoundary the latest one that the earlier sequences of a followed file have reached, or null
+ * @param precedingStart the time from which those have read every row up to {@code precedingBoundary}, or null if none is known
  * @param isRejected whether that sequence has contradicted the record, so that rows before the cursor are not sent; omitted if false
  */
 record InputCursor(
@@ -27,6 +29,7 @@ record InputCursor(
         @Nullable Overlap overlap,
         ReadState state,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long precedingBoundary,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long precedingStart,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isRejected) {
     InputCursor(
             String key,
@@ -35,7 +38,7 @@ record InputCursor(
             boolean followsGap,
             @Nullable Overlap overlap,
             ReadState state) {
-        this(key, sequenceNumber, inputId, followsGap, overlap, state, null, false);
+        this(key, sequenceNumber, inputId, followsGap, overlap, state, null, null, false);
     }
 
     static InputCursor decodeCursor(String text) {
@@ -54,17 +57,25 @@ record InputCursor(
                         input.getOverlap(),
                         newState,
                         precedingBoundary,
+                        precedingStart,
                         false);
     }
 
     /** Returns the next cursor, from which no run continues. */
     InputCursor withRejection() {
-        return new InputCursor(key, sequenceNumber + 1, inputId, followsGap, overlap, state, precedingBoundary, true);
+        return new InputCursor(key, sequenceNumber + 1, inputId, followsGap, overlap, state, precedingBoundary, precedingStart, true);
     }
 
     /** Returns BEGINNING if no earlier sequence has had a boundary. */
     long findPrecedingBoundary() {
         return Objects.requireNonNullElse(precedingBoundary, Timestamps.BEGINNING);
+    }
+
+    /** Returns the time from which this sequence and the earlier ones have read every row, or END. */
+    long findCompleteStart() {
+        DisorderFilter.State times = state.times();
+        long gapEnd = followsGap ? Math.max(times.precedingRowsEnd(), findPrecedingBoundary()) : Timestamps.BEGINNING;
+        return times.lostSpans().stream().mapToLong(Span::to).reduce(gapEnd, Math::max);
     }
 
     /** Returns a time by which no line of the sequence had arrived, apart from those that its first run has found. */

@@ -144,7 +144,7 @@ final class StreamCursor {
 
     /** Begins another gap if the step to {@code to} is in a span whose rows the input has lost. */
     void applyLoss(long to) {
-        if (isExtending() && boundary < to && continuity.skipLostSpan(boundary) > boundary) {
+        if (isExtending() && boundary < to && continuity.skipLostSpan(resumePoint, boundary) > boundary) {
             gapStart = boundary;
             extendedFrom = Timestamps.END;
             unknownSpans.clear();
@@ -194,7 +194,7 @@ final class StreamCursor {
                 ? span.from()
                 : continuity.findCoveredFrom(resumePoint, span.from(), followsRows(span.from()), takeover);
         provenFrom = Math.max(Math.max(provenFrom, continuity.getAvailableFrom(resumePoint)), span.from());
-        long coveredFrom = continuity.skipLostSpan(Math.max(provenFrom, from));
+        long coveredFrom = continuity.skipLostSpan(resumePoint, Math.max(provenFrom, from));
         boolean isHole = span.from() < resumePoint.boundary();
         sentSpans.add(coveredFrom, isHole ? Math.min(Math.min(span.to(), to), continuity.getFillEnd()) : to);
         if (!isHole) {

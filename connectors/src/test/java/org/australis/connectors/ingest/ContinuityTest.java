@@ -1,21 +1,18 @@
 package org.australis.connectors.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
+import java.util.Map;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A followed file has reached second 100, and is replaced by one with the rows of an unused stream. */
 class ContinuityTest {
-    private final Continuity continuity = new Continuity(
-            IngestOptions.Mode.FOLLOWED_FILE,
-            new ContinuityOptions(null, null, Timestamps.END, false, false),
-            Timestamps.SECOND,
-            new InputCursor("live.csv", 1, "input", true, null, ReadState.START, 100 * Timestamps.SECOND, false));
     private final ResumePoint unusedStream = new ResumePoint(
             Timestamps.BEGINNING,
             new SpanSet(),
@@ -45,13 +42,45 @@ class ContinuityTest {
 
     @Test
     void aRowAfterThePrecedingBoundaryEndsTheGap() {
-        assertThat(continuity.mayBeLate(unusedStream, 101 * Timestamps.SECOND)).isFalse();
+        assertThat(createContinuity(Timestamps.BEGINNING).mayBeLate(unusedStream, 101 * SECOND)).isFalse();
     }
 
-    /** Until a later row passes second 100, the file looks like that of N3221, whose first row is late. */
     @Test
-    @ExpectedToFail(value = "N3283", withExceptions = AssertionError.class)
-    void anOlderRowOfAnotherStreamEndsTheGap() {
-        assertThat(continuity.mayBeLate(unusedStream, 0)).isFalse();
+    void olderRowsCoverTheStreamUpToThePrecedingBoundary() {
+        Continuity continuity = createContinuity(Timestamps.BEGINNING);
+        assertThat(continuity.findCoveredFrom(unusedStream, Timestamps.BEGINNING, false, null)).isEqualTo(2 * SECOND + 1);
+        assertThat(continuity.findLossEdgeAfter(50 * SECOND)).isEqualTo(100 * SECOND);
+        assertThat(continuity.skipLostSpan(unusedStream, 99 * SECOND)).isEqualTo(99 * SECOND);
+        assertThat(continuity.skipLostSpan(unusedStream, 100 * SECOND)).isEqualTo(Timestamps.END);
+    }
+
+    @Test
+    void olderRowsDoNotCoverAGapOfTheEarlierFile() {
+        assertThat(createContinuity(60 * SECOND).findCoveredFrom(unusedStream, Timestamps.BEGINNING, false, null))
+                .isEqualTo(60 * SECOND);
+        assertThat(createContinuity(null).findCoveredFrom(unusedStream, Timestamps.BEGINNING, false, null))
+                .isEqualTo(Timestamps.END);
+    }
+
+    @Test
+    void aSequenceIsCompleteAfterItsLastGap() {
+        assertThat(createCursor(false, SECOND, null).findCompleteStart()).isEqualTo(Timestamps.BEGINNING);
+        assertThat(createCursor(true, 150 * SECOND, null).findCompleteStart()).isEqualTo(150 * SECOND);
+        assertThat(createCursor(true, Timestamps.END, null).findCompleteStart()).isEqualTo(Timestamps.END);
+    }
+
+    /** The new file has had rows from second 0 to 10. */
+    private static Continuity createContinuity(@Nullable Long precedingStart) {
+        return new Continuity(
+                IngestOptions.Mode.FOLLOWED_FILE,
+                new ContinuityOptions(null, null, Timestamps.END, false, false),
+                SECOND,
+                createCursor(true, Timestamps.END, precedingStart));
+    }
+
+    private static InputCursor createCursor(boolean followsGap, long precedingRowsEnd, @Nullable Long precedingStart) {
+        ReadState state = new ReadState(
+                Map.of(), 0, new DisorderFilter.State(0, 10 * SECOND, 9 * SECOND, precedingRowsEnd, List.of()));
+        return new InputCursor("live.csv", 1, "input", followsGap, null, state, 100 * SECOND, precedingStart, false);
     }
 }
