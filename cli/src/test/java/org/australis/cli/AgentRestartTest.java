@@ -60,7 +60,8 @@ class AgentRestartTest extends SingleNodeFixture {
     void aRestartContinuesAStreamThatItsInputHasNotYetExtended(boolean skipsCommittedSpans) throws Exception {
         String table = "unextended_" + skipsCommittedSpans;
         createTable(table, 1, 2);
-        runCommand("ingest", table, writeFile("1,1,10"), "--until", formatTime(4)).assertSuccess();
+        runCommand("ingest", table, writeFile("1,1,10"), "--until", formatTime(4))
+                .assertSuccess();
         runCommand("ingest", table, writeFile("1,2,11")).assertSuccess();
         Path file = writeFile("1,1,10", "1,2,11", "2,2,21");
         appendText(file, "#end " + formatTime(3) + "\n");

@@ -158,13 +158,20 @@ public final class Ingest implements Closeable {
                     previous.findPrecedingBoundary(), previous.state().times().boundary());
             precedingStart = options.continuity().declaresStart() ? Timestamps.END : previous.findCompleteStart();
         }
-        return storeNewCursor(key, previous, previous != null, null, file.createInitialState(), precedingBoundary, precedingStart);
+        return storeNewCursor(
+                key, previous, previous != null, null, file.createInitialState(), precedingBoundary, precedingStart);
     }
 
     /** Like {@link #beginFile}, for an input that replaces the rejected one of {@code last}. */
     private InputCursor repeatFile(FollowedFile file, String key, InputCursor last) throws IOException {
         return storeNewCursor(
-                key, last, last.followsGap(), null, file.createInitialState(), last.findPrecedingBoundary(), Timestamps.END);
+                key,
+                last,
+                last.followsGap(),
+                null,
+                file.createInitialState(),
+                last.findPrecedingBoundary(),
+                Timestamps.END);
     }
 
     /**
@@ -181,7 +188,8 @@ public final class Ingest implements Closeable {
         messages.accept(
                 key + " lacks committed rows or has others; skipping its committed spans, after which a gap follows");
         ReadState state = file.createInitialState().withLossFrom(run.findCommittedEnd());
-        return storeNewCursor(key, last, true, ContinuityOptions.Overlap.REPEAT, state, last.findPrecedingBoundary(), Timestamps.END);
+        return storeNewCursor(
+                key, last, true, ContinuityOptions.Overlap.REPEAT, state, last.findPrecedingBoundary(), Timestamps.END);
     }
 
     private InputCursor storeNewCursor(
@@ -191,7 +199,7 @@ public final class Ingest implements Closeable {
             ContinuityOptions.@Nullable Overlap overlap,
             ReadState state,
             long precedingBoundary,
- long precedingStart) {
+            long precedingStart) {
         long number = previous == null ? 1 : previous.sequenceNumber() + 1;
         InputCursor cursor = new InputCursor(
                 key,

@@ -63,7 +63,8 @@ record InputCursor(
 
     /** Returns the next cursor, from which no run continues. */
     InputCursor withRejection() {
-        return new InputCursor(key, sequenceNumber + 1, inputId, followsGap, overlap, state, precedingBoundary, precedingStart, true);
+        return new InputCursor(
+                key, sequenceNumber + 1, inputId, followsGap, overlap, state, precedingBoundary, precedingStart, true);
     }
 
     /** Returns BEGINNING if no earlier sequence has had a boundary. */

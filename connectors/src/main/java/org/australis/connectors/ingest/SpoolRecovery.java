@@ -193,7 +193,8 @@ final class SpoolRecovery implements AutoCloseable {
             }
         }
         long recoveredFrom = findRecoveredFrom(input, stream, boundary);
-        return new ResumePoint(boundary, presentSpans, abandonedSpans, history, sentEnd, heldEnd, gapEnd, recoveredFrom, status);
+        return new ResumePoint(
+                boundary, presentSpans, abandonedSpans, history, sentEnd, heldEnd, gapEnd, recoveredFrom, status);
     }
 
     /** Returns whether an earlier run of the input {@code inputId} needed no takeover to continue a stream from {@code boundary}. */
@@ -208,7 +209,12 @@ final class SpoolRecovery implements AutoCloseable {
      * Moves the held rows of a resumed stream to {@code heldRows}, or to a file if their span is committed and the run cannot compare it.
      * {@code overlap} is the user's. Returns the time of the earliest row that is left to compare, or END.
      */
-    long takeHeldRows(String stream, ResumePoint point, @Nullable String ownInputId, HeldRows heldRows, @Nullable Overlap overlap) {
+    long takeHeldRows(
+            String stream,
+            ResumePoint point,
+            @Nullable String ownInputId,
+            HeldRows heldRows,
+            @Nullable Overlap overlap) {
         long repeatedTime = Timestamps.END;
         List<RecoveredSpool> ownSpools = listInputSpools(ownInputId);
         for (RecoveredSpool spool : openSpools.values()) {
@@ -345,7 +351,7 @@ final class SpoolRecovery implements AutoCloseable {
                     && spool.inputState.validity() != RunDirectory.Validity.INVALID
                     && spool.start != null
                     && spool.start.hasBoundary(stream, boundary)
- && spool.start.comparedStreams().contains(stream)) {
+                    && spool.start.comparedStreams().contains(stream)) {
                 sequenceNumber = spool.start.sequenceNumber();
                 rowsStart = spool.start.resumedRowsEnd();
             }

@@ -27,7 +27,7 @@ final class StartRecorder {
             long resumedRowsEnd,
             Map<String, Long> boundariesByStream,
             Set<String> continuedStreams,
- Set<String> comparedStreams) {
+            Set<String> comparedStreams) {
         boolean hasBoundary(String stream, long boundary) {
             return Long.valueOf(boundary).equals(boundariesByStream.get(stream));
         }
@@ -58,8 +58,10 @@ final class StartRecorder {
             if (!cursor.isExtending() && !point.isUnused() && !continuity.hasExtendedStream(point)) {
                 String stream = cursor.stream.name();
                 hasChanged |= start.boundariesByStream().put(stream, point.boundary()) == null;
-                hasChanged |= !cursor.needsTakeover() && start.continuedStreams().add(stream);
-                if (continuity.comparesRows() && point.presentSpans().contains(Timestamps.BEGINNING, point.boundary())) {
+                hasChanged |=
+                        !cursor.needsTakeover() && start.continuedStreams().add(stream);
+                if (continuity.comparesRows()
+                        && point.presentSpans().contains(Timestamps.BEGINNING, point.boundary())) {
                     hasChanged |= start.comparedStreams().add(stream);
                 }
             }

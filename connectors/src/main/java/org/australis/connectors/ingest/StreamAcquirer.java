@@ -253,7 +253,11 @@ final class StreamAcquirer implements ChunkFilter {
                 cursor.beginTakeover();
             }
             long repeatedTime = recovery.takeHeldRows(
-                    stream.name(), point, continuity.getInputId(), heldRows, options.continuity().overlap());
+                    stream.name(),
+                    point,
+                    continuity.getInputId(),
+                    heldRows,
+                    options.continuity().overlap());
             if (repeatedTime != Timestamps.END) {
                 firstRowTime = Math.min(firstRowTime, repeatedTime);
                 cursor.recordRow(repeatedTime);

@@ -42,13 +42,15 @@ class ContinuityTest {
 
     @Test
     void aRowAfterThePrecedingBoundaryEndsTheGap() {
-        assertThat(createContinuity(Timestamps.BEGINNING).mayBeLate(unusedStream, 101 * SECOND)).isFalse();
+        assertThat(createContinuity(Timestamps.BEGINNING).mayBeLate(unusedStream, 101 * SECOND))
+                .isFalse();
     }
 
     @Test
     void olderRowsCoverTheStreamUpToThePrecedingBoundary() {
         Continuity continuity = createContinuity(Timestamps.BEGINNING);
-        assertThat(continuity.findCoveredFrom(unusedStream, Timestamps.BEGINNING, false, null)).isEqualTo(2 * SECOND + 1);
+        assertThat(continuity.findCoveredFrom(unusedStream, Timestamps.BEGINNING, false, null))
+                .isEqualTo(2 * SECOND + 1);
         assertThat(continuity.findLossEdgeAfter(50 * SECOND)).isEqualTo(100 * SECOND);
         assertThat(continuity.skipLostSpan(unusedStream, 99 * SECOND)).isEqualTo(99 * SECOND);
         assertThat(continuity.skipLostSpan(unusedStream, 100 * SECOND)).isEqualTo(Timestamps.END);
