@@ -8,6 +8,6 @@ Found by a tester of the agent's fixes, a model, on real processes. It was a reg
 
 **Fix.** Only an accepted row or marker counts that the clock, or the credit of an idle connection, would have made late.
 
-**Costs.** A distant backlog is not waited for if it has no such row or marker for 2 s.
+**Costs.** A distant backlog is not waited for if it has no such row or marker for 2 s. Since [N3227](N3227-empty-batches-end-the-wait-for-a-backlog.md), an empty batch of a TLS sender counts too.
 
 **Tests.** `PausedAgentTest.healthChecksAfterAPauseDoNotHoldTheClock`.

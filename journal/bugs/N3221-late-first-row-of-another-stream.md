@@ -8,6 +8,6 @@ Found by a tester of the agent's fixes, a model, on real processes. 38 unread ro
 
 **Fix.** The cursor after a break stores the boundary that the file had reached. No earlier row bounds anything unless it is compared.
 
-**Costs.** Earlier releases cannot read such a cursor. If the path gets older rows of other streams, their gap lasts until a row passes that boundary, unless the command has `--from`.
+**Costs.** Earlier releases cannot read such a cursor. If the path gets older rows of other streams, their gap lasts until a row passes that boundary, unless the command has `--from`. [N3283](N3283-reused-path-leaves-a-gap.md) has narrowed that.
 
 **Tests.** `RotationTest.aLateFirstRowOfAnotherStreamAfterATruncationIsNoProof`.
