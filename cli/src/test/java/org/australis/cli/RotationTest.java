@@ -235,9 +235,8 @@ class RotationTest extends SingleNodeFixture {
             runCommand("ingest", table, writeFile("1,1,10", "2,1,20")).assertSuccess();
         }
         try (CommandProcess agent = startCommand("ingest", table, file, "--follow")) {
-            assertThat(agent.waitForOutput("already committed|boundary \\S+00:08Z")
-                            .group())
-                    .isEqualTo("already committed");
+            agent.waitForOutput("already committed");
+            assertThat(agent.waitForExit()).isOne();
         }
     }
 
