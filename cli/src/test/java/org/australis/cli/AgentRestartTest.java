@@ -152,6 +152,22 @@ class AgentRestartTest extends SingleNodeFixture {
         assertThat(directory.resolve("spool/reassembled.rejected.jsonl")).doesNotExist();
     }
 
+    /** The first row of the second run is new, and the next one is of the block that the first run has begun to repeat. */
+    @Test
+    void aRestartWithResumeTakesNoRepeatedRowForALateOne() throws Exception {
+        createTable("reordered", 1);
+        runCommand("ingest", "reordered", writeFile("1,1,10", "3,1,30")).assertSuccess();
+        Path file = writeFile("1,1,10");
+        Object[] arguments = {"ingest", "reordered", file, "--follow", "--marker=#end", "--resume"};
+        try (CommandProcess agent = startCommand(arguments)) {
+            agent.waitForOutput("rows read 1");
+        }
+        appendText(file, formatTime(5) + ",1,50\n" + formatTime(3) + ",1,30\n#end " + formatTime(8) + "\n");
+        try (CommandProcess agent = startCommand(arguments)) {
+            assertThat(agent.waitForOutput("the row is late|acknowledged 1").group()).isEqualTo("acknowledged 1");
+        }
+    }
+
     /** The backfill deletes the spool with the first row, so the rest of the block would seem to differ from the record. */
     @Test
     void aBlockIsNotComparedOnceAnotherInputHasTakenAPartOfIt() throws Exception {

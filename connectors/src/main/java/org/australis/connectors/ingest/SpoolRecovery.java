@@ -207,7 +207,7 @@ final class SpoolRecovery implements AutoCloseable {
 
     /**
      * Moves the held rows of a resumed stream to {@code heldRows}, or to a file if their span is committed and the run cannot compare it.
-     * {@code overlap} is the user's. Returns the time of the earliest row that is left to compare, or END.
+     * {@code overlap} is the user's. Returns the time of the earliest row that this input has repeated, or END.
      */
     long takeHeldRows(
             String stream,
@@ -222,12 +222,13 @@ final class SpoolRecovery implements AutoCloseable {
             Overlap known = spool.cursor != null && spool.cursor.overlap() != null ? spool.cursor.overlap() : overlap;
             Batch newRows = rows.slice(point.boundary(), Timestamps.END);
             heldRows.addRecoveredRows(spool.inputState, known, newRows, point.boundary());
-            if (point.recoveredFrom() < point.boundary() && ownSpools.contains(spool)) {
-                Batch repeatedRows = rows.slice(point.recoveredFrom(), point.boundary());
-                heldRows.ownRows.addRows(repeatedRows);
-                repeatedTime = Arrays.stream(repeatedRows.times(), 0, repeatedRows.rowCount())
-                        .filter(time -> !point.isAbandoned(time))
+            if (ownSpools.contains(spool) && spool.start != null && spool.start.hasBoundary(stream, point.boundary())) {
+                repeatedTime = Arrays.stream(rows.times(), 0, rows.rowCount())
+                        .filter(time -> time < point.boundary() && !point.isAbandoned(time))
                         .reduce(repeatedTime, Math::min);
+            }
+            if (point.recoveredFrom() < point.boundary() && ownSpools.contains(spool)) {
+                heldRows.ownRows.addRows(rows.slice(point.recoveredFrom(), point.boundary()));
                 rows = rows.slice(Timestamps.BEGINNING, point.recoveredFrom());
             }
             for (Span span : point.abandonedSpans().toList()) {

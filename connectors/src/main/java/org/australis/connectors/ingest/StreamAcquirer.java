@@ -258,8 +258,8 @@ final class StreamAcquirer implements ChunkFilter {
                     continuity.getInputId(),
                     heldRows,
                     options.continuity().overlap());
-            if (repeatedTime != Timestamps.END) {
-                firstRowTime = Math.min(firstRowTime, repeatedTime);
+            firstRowTime = Math.min(firstRowTime, repeatedTime);
+            if (repeatedTime != Timestamps.END && repeatedTime >= point.recoveredFrom()) {
                 cursor.recordRow(repeatedTime);
             }
             acquiredStreams.add(stream.name());
