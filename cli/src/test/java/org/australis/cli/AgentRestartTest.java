@@ -164,7 +164,8 @@ class AgentRestartTest extends SingleNodeFixture {
         }
         appendText(file, formatTime(5) + ",1,50\n" + formatTime(3) + ",1,30\n#end " + formatTime(8) + "\n");
         try (CommandProcess agent = startCommand(arguments)) {
-            assertThat(agent.waitForOutput("the row is late|acknowledged 1").group()).isEqualTo("acknowledged 1");
+            assertThat(agent.waitForOutput("the row is late|acknowledged 1").group())
+                    .isEqualTo("acknowledged 1");
         }
     }
 

@@ -1,9 +1,12 @@
 package org.australis.connectors.ingest;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
@@ -156,9 +159,16 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
         return new InputState(null, null, legacyState.path("has_markers").asBoolean(), validity);
     }
 
-    /** The stream list goes first, so that no run opens a partly deleted spool. */
+    /** The stream list goes first, so that no run opens a partly deleted spool, also after a power loss. */
     void deleteFiles() {
         Directories.deleteRecursively(path.resolve(STREAM_LIST));
+        try {
+            Directories.syncPath(path);
+        } catch (NoSuchFileException _) {
+            // Another run has deleted it.
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot sync " + path, exception);
+        }
         Directories.deleteRecursively(path);
     }
 
