@@ -419,3 +419,11 @@ The fixer, a model, found these by reading. None had failed.
 | `PublishTimeoutTest`, `KafkaFollowerTest` | Their timeouts of 120 s and 180 s were only 1.5 and 2 times their longest tests on a busy machine. | 300 s, as in `KafkaLossTest`. They check no bound of the product. |
 
 `KafkaLossTest.aCompactionThatWasRefusedWithoutItsPolicyLeavesAGap` expects the refusal at offset 0 instead of 1, since the compacted last record now counts as lost (N3280). Its gap is checked as before.
+
+## Tests changed with the fixes of N3161, N3227 and N3283
+
+| Change | Reason | Review |
+|---|---|---|
+| `AgentRestartTest.theUncomparedRowsOfAKilledRunGoToTheRejectedFile` requires the commit only with `--resume`, and otherwise a conflict | It required the commit that N3161 is about. The checks of the file are the same. | Not reviewed |
+| `PausedAgentTest.theClockWaitsForABacklogThatBeginsWithEmptyBatches` is a normal test, with 10 empty batches and a pause of 8 s | 50 batches outlast the documented wait of four times the pause | Not reviewed |
+| `ContinuityTest.anOlderRowOfAnotherStreamEndsTheGap`, an expected failure, is replaced by tests of the covered spans | It required that the row bound all unread rows, which would bring back N3221 | Not reviewed |
