@@ -1,5 +1,7 @@
 """Subscribers of a query that has a retention."""
 
+import shutil
+import sqlite3
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
@@ -7,10 +9,11 @@ from unittest.mock import patch
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
-from fake_node import START, FakeNode
+from fake_node import FRONTIER, START, FakeNode
 from local_cluster import wait_until
 
 from australis import AustralisError, Client, _lease
+from australis._time import END, convert_to_nanoseconds
 
 START_CURSOR = "2027-01-01T00:00:10+00:00@1"
 FRONTIER_CURSOR = "2027-01-01T00:00:20+00:00@1"
@@ -61,6 +64,19 @@ def test_lease_of_a_state_file_outlasts_its_subscription(node: FakeNode, tmp_pat
         next(alerts)
         alerts.close()
     assert list_leases(node)[-1] == START_CURSOR
+
+
+def test_leased_position_survives_the_loss_of_the_write_ahead_log(node: FakeNode, tmp_path: Path) -> None:
+    def read_events(*arguments: object, **options: object) -> Iterator[object]:
+        yield {"type": "stable", "from": START, "to": FRONTIER, "rows": []}
+        wait_until(lambda: FRONTIER_CURSOR in list_leases(node))
+        shutil.copy(tmp_path / "state", tmp_path / "copy")
+
+    with Client(node.url, "token") as client, patch("australis._client.read_events", read_events):
+        assert not list(client.subscribe_alerts("q", state_file=tmp_path / "state", start=START))
+    with closing(sqlite3.connect(tmp_path / "copy")) as database:
+        [(frontier,)] = database.execute("SELECT frontier FROM subscription")
+    assert frontier == convert_to_nanoseconds(FRONTIER, END)
 
 
 def test_refused_start_is_not_kept_but_an_expired_position_is(node: FakeNode, tmp_path: Path) -> None:

@@ -45,6 +45,7 @@ class AlertStore:
                 _OPEN_STORES.add(self)
                 cleanup.callback(self.close)
                 self._lifecycle = _lifecycle.Lifecycle(self._database, query, self._initialize_database(start))
+                self.sync_state()
             except sqlite3.DatabaseError as error:
                 if error.sqlite_errorcode == sqlite3.SQLITE_BUSY:
                     raise AustralisError(
@@ -88,6 +89,10 @@ class AlertStore:
             batch = {"changes": self._lifecycle.withdraw_open_alerts(), "stable": True, "missing": []}
             self._store_batch(batch)
         yield from self._deliver_batch(batch, 0)
+
+    def sync_state(self) -> None:
+        """Make all earlier transactions survive a power loss. With `synchronous = NORMAL`, only a checkpoint does."""
+        self._database.execute("PRAGMA wal_checkpoint").fetchall()
 
     def discard_start(self) -> None:
         """Make the next run's `start` count, unless an event has been applied."""

@@ -122,7 +122,7 @@ class Client:
         description = self.describe_query(query)
         span = convert_to_nanoseconds(start, BEGINNING), convert_to_nanoseconds(until, END)
         with (
-            RecordLease(self._transport, description, span[0], is_resumable=False) as lease,
+            RecordLease(self._transport, description, span[0]) as lease,
             closing(lease.track_events(read_events(self._transport, description, *span))) as events,
         ):
             for event in events:
@@ -153,7 +153,9 @@ class Client:
         has_reported_unbounded_delay = False
         with (
             closing(AlertStore(state_file, description, convert_to_nanoseconds(start, BEGINNING))) as store,
-            RecordLease(self._transport, description, store.frontier, is_resumable=bool(state_file)) as lease,
+            RecordLease(
+                self._transport, description, store.frontier, store.sync_state if state_file else None
+            ) as lease,
             closing(
                 lease.track_events(read_events(self._transport, description, store.frontier, end, includes_timing=True))
             ) as events,

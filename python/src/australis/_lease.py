@@ -2,7 +2,8 @@
 
 import secrets
 import sys
-from collections.abc import Generator
+import time
+from collections.abc import Callable, Generator
 from contextlib import closing
 from threading import Event, Thread
 from typing import Self
@@ -26,14 +27,19 @@ _CLOSE_TIMEOUT_SECONDS = 2.0
 class RecordLease:
     """Renews a lease in a thread, also while the caller is blocked or its node fails.
 
-    With `is_resumable`, the lease outlasts this object until it expires, so that the next run finds its position.
+    `sync_state` makes the caller's position durable. With it, the lease moves only to synced positions, and outlasts
+    this object until it expires, so that the next run finds its position even after a power loss.
     """
 
-    def __init__(self, transport: Transport, query: QueryDescription, position: int, is_resumable: bool) -> None:
+    def __init__(
+        self, transport: Transport, query: QueryDescription, position: int, sync_state: Callable[[], None] | None = None
+    ) -> None:
         self._transport = transport
         self._query = query
         self._position = position
-        self._is_resumable = is_resumable
+        self._sync_state = sync_state
+        self._next_sync_seconds = time.monotonic()
+        self._is_resumable = sync_state is not None
         self._reader_id = secrets.randbelow(10**18)
         self._node_index: int | None = None
         self._stop_request = Event()
@@ -45,7 +51,7 @@ class RecordLease:
             for event in events:
                 yield event
                 if event["type"] == "stable":
-                    self._position = convert_to_nanoseconds(event["to"], END)
+                    self._advance_position(convert_to_nanoseconds(event["to"], END))
 
     def __enter__(self) -> Self:
         self._thread.start()
@@ -59,6 +65,14 @@ class RecordLease:
         # A daemon thread does not run while the interpreter exits, so the lease then expires.
         if not sys.is_finalizing():
             self._thread.join(_CLOSE_TIMEOUT_SECONDS)
+
+    def _advance_position(self, position: int) -> None:
+        if self._sync_state is not None:
+            if time.monotonic() < self._next_sync_seconds:
+                return
+            self._sync_state()
+            self._next_sync_seconds = time.monotonic() + _RENEWAL_PERIOD_SECONDS
+        self._position = position
 
     def _renew_until_stopped(self) -> None:
         delay = _FIRST_RENEWAL_DELAY_SECONDS

@@ -45,7 +45,7 @@ def read_stable_frame(transport: Transport, query: QueryDescription, start: int,
     chunks = []
     records: list[JsonObject] = []
     with (
-        RecordLease(transport, query, start, is_resumable=False) as lease,
+        RecordLease(transport, query, start) as lease,
         closing(lease.track_events(read_events(transport, query, start, until, transport.timeout))) as events,
     ):
         for event in events:

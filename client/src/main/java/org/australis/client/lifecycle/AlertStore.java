@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.DividedBatchCodec;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * logged before its changes are visible, so replaying the log regenerates the changes that were not acknowledged.
  */
 final class AlertStore implements AutoCloseable {
+    static final long SYNC_PERIOD_NANOS = 3 * Timestamps.SECOND;
     private static final int INITIAL_RECORD_BYTES = 128;
 
     /** The ordinals are part of the file format. */
@@ -44,13 +46,19 @@ final class AlertStore implements AutoCloseable {
     private @Nullable QueryDescription query;
     private @Nullable AlertLifecycle lifecycle;
     private long from;
+    private long syncedFrontier;
+    private @Nullable Long lastPeriodicSyncNanos;
     private long acknowledgedCount;
     private @Nullable AlertChange unfinishedAction;
 
     AlertStore(AlertOptions options) throws IOException {
+        this(options, BlockingFile::new);
+    }
+
+    AlertStore(AlertOptions options, StateFile.FileOpener opener) throws IOException {
         this.options = options;
         from = options.from();
-        file = options.stateFile() == null ? null : new StateFile(options.stateFile());
+        file = options.stateFile() == null ? null : new StateFile(options.stateFile(), opener);
         if (file != null) {
             try {
                 file.recoverRecords(this::replayRecord);
@@ -59,6 +67,7 @@ final class AlertStore implements AutoCloseable {
                     writer.writeLong(from);
                     file.writeSnapshot(writer);
                 }
+                syncState();
             } catch (IOException | RuntimeException exception) {
                 file.close();
                 throw exception;
@@ -73,6 +82,16 @@ final class AlertStore implements AutoCloseable {
 
     long getStableFrontier() {
         return lifecycle == null ? from : lifecycle.getStableFrontier();
+    }
+
+    /** Returns the stable frontier that would survive a power loss. It syncs a later one at most once per period. */
+    long advanceSyncedFrontier(long nowNanos) {
+        if (getStableFrontier() > syncedFrontier
+                && (lastPeriodicSyncNanos == null || nowNanos - lastPeriodicSyncNanos >= SYNC_PERIOD_NANOS)) {
+            lastPeriodicSyncNanos = nowNanos;
+            syncState();
+        }
+        return syncedFrontier;
     }
 
     /** Must precede {@link #applyEvent}. Throws CONFLICT if the stored state belongs to another query. */
@@ -174,12 +193,15 @@ final class AlertStore implements AutoCloseable {
         if (file != null && query != null) {
             file.syncRecords();
         }
+        syncedFrontier = getStableFrontier();
     }
 
     @Override
     public void close() throws IOException {
         try (file) {
-            syncState();
+            if (file != null && !file.hasFailed()) {
+                syncState();
+            }
         }
     }
 

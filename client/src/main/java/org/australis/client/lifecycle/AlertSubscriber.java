@@ -142,8 +142,9 @@ public final class AlertSubscriber implements AutoCloseable {
 
     private void updateResumePosition() {
         if (options.stateFile() != null) {
-            subscriber.setResumePosition(store.getStableFrontier());
-            resumePositionListener.accept(store.getStableFrontier());
+            long position = store.advanceSyncedFrontier(System.nanoTime());
+            subscriber.setResumePosition(position);
+            resumePositionListener.accept(position);
         }
     }
 

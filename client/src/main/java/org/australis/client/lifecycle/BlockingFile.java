@@ -12,12 +12,12 @@ final class BlockingFile implements Storage.File {
         void run() throws IOException;
     }
 
-    private final Path path;
+    private final String fileName;
     private final RandomAccessFile file;
     private long size;
 
-    BlockingFile(Path path) throws IOException {
-        this.path = path;
+    BlockingFile(Path path, String fileName) throws IOException {
+        this.fileName = fileName;
         file = new RandomAccessFile(path.toFile(), "rw");
         size = file.length();
     }
@@ -73,7 +73,7 @@ final class BlockingFile implements Storage.File {
         try {
             operation.run();
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot " + name + " " + path, exception);
+            throw new UncheckedIOException("cannot " + name + " " + fileName, exception);
         }
     }
 }

@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
@@ -19,18 +20,29 @@ import org.australis.core.wire.WireWriter;
 import org.australis.runtime.Directories;
 import org.jspecify.annotations.Nullable;
 
-/** A locked {@link RecordFile} whose first record is a snapshot, and whose other records are a log of later updates. */
+/**
+ * A locked {@link RecordFile} whose first record is a snapshot, and whose other records are a log of later updates. After a failed write it
+ * takes no other: the log then lacks an update, and a sync would confirm a partial record.
+ */
 final class StateFile implements AutoCloseable {
+    interface FileOpener {
+        /** {@code name} names the file in errors. */
+        Storage.File openFile(Path path, String name) throws IOException;
+    }
+
     private static final FileFormat FORMAT = FileFormats.ALERT_STATE;
     private static final long MIN_COMPACTION_BYTES = 256 << 10;
 
     private final Path path;
+    private final FileOpener opener;
     private final FileChannel lockChannel;
     private @Nullable RecordFile file;
     private long snapshotBytes;
+    private boolean hasFailed;
 
     /** Locks {@code path}. Throws CONFLICT if another subscriber uses it. */
-    StateFile(Path path) throws IOException {
+    StateFile(Path path, FileOpener opener) throws IOException {
+        this.opener = opener;
         this.path = Files.exists(path) ? path.toRealPath() : path.toAbsolutePath();
         if (Files.exists(path) && !Files.isRegularFile(path)) {
             throw AustralisException.invalid("the state file " + path + " is not a regular file");
@@ -55,7 +67,7 @@ final class StateFile implements AutoCloseable {
         if (Files.size(path) < RecordFile.HEADER_BYTES) {
             throw AustralisException.corrupt(path + " is not a state file");
         }
-        file = RecordFile.open(new BlockingFile(path), path.toString(), FORMAT);
+        file = RecordFile.open(opener.openFile(path, path.toString()), path.toString(), FORMAT);
         // A snapshot is never torn. Read refuses a damaged one also in a file without a sync marker.
         snapshotBytes = file.readChunks(file.getFirstPosition()).getSize();
         file.recover((_, payload) -> visitor.accept(new WireReader(payload)));
@@ -69,13 +81,17 @@ final class StateFile implements AutoCloseable {
 
     /** Replaces the whole file, atomically and durably. */
     void writeSnapshot(WireWriter snapshot) {
+        runWrite(() -> replaceFile(snapshot));
+    }
+
+    private void replaceFile(WireWriter snapshot) {
         Path temporaryPath = Path.of(path + ".tmp");
         try {
             closeFile();
             Files.deleteIfExists(temporaryPath);
-            file = RecordFile.open(new BlockingFile(temporaryPath), path.toString(), FORMAT);
-            appendRecord(snapshot);
-            syncRecords();
+            file = RecordFile.open(opener.openFile(temporaryPath, path.toString()), path.toString(), FORMAT);
+            file.append(snapshot.toChunks());
+            file.sync(() -> {});
             Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
             try (FileChannel directory = FileChannel.open(getDirectory())) {
                 directory.force(true);
@@ -95,11 +111,15 @@ final class StateFile implements AutoCloseable {
     }
 
     void appendRecord(WireWriter payload) {
-        getFile().append(payload.toChunks());
+        runWrite(() -> getFile().append(payload.toChunks()));
     }
 
     void syncRecords() {
-        getFile().sync(() -> {});
+        runWrite(() -> getFile().sync(() -> {}));
+    }
+
+    boolean hasFailed() {
+        return hasFailed;
     }
 
     @Override
@@ -107,6 +127,16 @@ final class StateFile implements AutoCloseable {
         try (lockChannel) {
             closeFile();
         }
+    }
+
+    private void runWrite(Runnable operation) {
+        if (hasFailed) {
+            throw new UncheckedIOException(
+                    new IOException("a write to the state file " + path + " has failed; open a new subscriber"));
+        }
+        hasFailed = true;
+        operation.run();
+        hasFailed = false;
     }
 
     private boolean tryLock() throws IOException {

@@ -85,9 +85,11 @@ public final class SourceJournal {
 
     /** Releases the held batches whose rows are all before {@code time}, once all earlier changes are durable. The last cursor stays. */
     public void releaseHeldRows(long time) {
-        HeldBatch last = heldBatches.peekLast();
-        Predicate<HeldBatch> isReleased =
-                batch -> batch.latestTime() < time && !(batch.hasCursor() && batch.equals(last));
+        HeldBatch lastWithCursor = heldBatches.reversed().stream()
+                .filter(HeldBatch::hasCursor)
+                .findFirst()
+                .orElse(null);
+        Predicate<HeldBatch> isReleased = batch -> batch.latestTime() < time && !batch.equals(lastWithCursor);
         List<HeldBatch> batches = heldBatches.stream().filter(isReleased).toList();
         if (heldBatches.removeIf(isReleased)) {
             sync(() -> batches.forEach(batch -> batch.entry().release(false)));
