@@ -25,12 +25,15 @@ Status: the collapse did not recur. The late rows and the slow correction that r
 |---|---|---|---|
 | 10 minutes at 5215d498, seed 814263 | 396 | 4.0 | 68.6 |
 | 10 minutes at a600b865, seed 470913 | 29,393 | 7.4 | 72.9 |
+| 10 minutes at 88bfb5d1, seed 550917 | 136,885 | 96.7 | 102.3 |
 | 60 s on 36 nodes at 372e2dc0, seeds 64540, 64630 and 64262 | 45, 0, 216 | 2.1, 2.0, 4.3 | 12.7, 15.5, 15.8 |
 | The same at 1f11ced5, which has the fix of N2925, seeds 82178, 82085 and 82217 | 0, 0, 0 | 2.7, 2.0, 2.0 | 16.9, 11.0, 11.8 |
 
 In the run at 5215d498, 378 late rows were of `site_cluster`, due up to 26 s after healing, and 18 of `transient_alert`. Another cluster used four cores until 12 s after healing, so the run cannot be compared with the former one.
 In the run at a600b865, 29,374 late rows were due within 15 s of healing, in all families, and 521 rows were inexact. The most full collections of a node were 53. Event loops stalled 425 times in the ten seconds from 3 s after healing.
 They also stalled for up to 0.7 s a minute before healing, and again in its last 5 s, while the nodes used 10 to 13 cores. That suggests a busy host, which took half of the cores' time 15 minutes later, but the wait was not recorded during the run.
+In the run at 88bfb5d1, the record was exact, 136,871 late rows were due after healing, and 1,874 rows were inexact. Steal time was sampled every 10 s: it was 37, 9, 11 and 23% of all 32 cores from healing on,
+and at most 13% later. The worst latency is that of a row which arrived only with its correction. The node logs were not kept, so the run does not tell a regression since a600b865 from the effect of its host.
 The short runs did not alternate, and the earlier ones waited longer for their host. So they do not prove a gain.
 
 With `--query-regions r01,r07`, three short storms at c65bcb69 had 8, 0 and 0 late rows, 10, 0 and 0 inexact ones, and corrections of 20 to 26 s. At 0589e9ef, seed 83647 had none, and 23.0 s.
