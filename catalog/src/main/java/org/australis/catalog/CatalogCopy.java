@@ -28,6 +28,7 @@ final class CatalogCopy {
     private boolean compactionRequired;
     private boolean hasFailedWrite;
     private String divergence = "";
+    private boolean hasOtherCatalogId;
 
     CatalogCopy(Storage storage, Runnable receiptListener, Runnable changeListener) {
         this.log = new CompactingLog(storage, "catalog/copy", FORMAT);
@@ -69,6 +70,11 @@ final class CatalogCopy {
         return divergence;
     }
 
+    /** Returns whether the leader's catalog has another id, as after a restore that this node has missed. */
+    boolean belongsToAnotherCatalog() {
+        return hasOtherCatalogId;
+    }
+
     /** Applies an update from {@code source}, and returns false if it has another history than this copy. */
     boolean applyUpdate(String source, CatalogProtocol.Update update) {
         CatalogDelta delta = update.delta();
@@ -80,11 +86,19 @@ final class CatalogCopy {
                         + delta.getToVersion() + " of " + source
                         + "; restore the voters' latest disks, or erase this node's";
                 LOG.error("{}", divergence);
+                hasOtherCatalogId = catalogId != update.catalogId();
+                if (hasOtherCatalogId) {
+                    receiptListener.run();
+                }
             }
             return false;
         }
         if (hasLeader && (delta.isApplicable(version) || delta.getToVersion() == version)) {
             divergence = "";
+            if (hasOtherCatalogId) {
+                hasOtherCatalogId = false;
+                receiptListener.run();
+            }
         }
         if (delta.isApplicable(version)) {
             catalogId = update.catalogId();

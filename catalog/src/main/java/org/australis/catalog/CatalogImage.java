@@ -1,7 +1,9 @@
 package org.australis.catalog;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.metadata.OriginEntry;
 import org.australis.catalog.metadata.RegionLatencyEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.AustralisException;
@@ -43,6 +45,15 @@ public record CatalogImage(long catalogId, CatalogState state) {
     /** Returns false if this catalog is known to lack a change of {@code earlier}, as after a restore of an older copy. */
     public boolean continuesHistory(CatalogImage earlier) {
         return state.getVersion() >= earlier.state.getVersion() && !earlier.state.conflictsWith(state.createDelta(0));
+    }
+
+    /** Returns the first version of the catalog {@code restoredId}, which continues this one. It is the same on every node. */
+    public CatalogImage createRestoredImage(long restoredId) {
+        Transaction transaction = Transaction.create();
+        transaction.put(OriginEntry.KIND, OriginEntry.NAME, new OriginEntry(restoredId));
+        WireWriter writer = new WireWriter();
+        transaction.write(writer);
+        return new CatalogImage(restoredId, Objects.requireNonNull(state.commit(writer.toByteArray(), true)));
     }
 
     /** Writes a node's copy to its empty {@code storage}. */

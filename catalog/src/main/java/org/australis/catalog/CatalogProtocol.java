@@ -3,6 +3,7 @@ package org.australis.catalog;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.RpcMethod;
+import org.australis.protocol.security.Permission;
 
 /** The messages between a node and the voters. */
 public final class CatalogProtocol {
@@ -11,12 +12,12 @@ public final class CatalogProtocol {
             new RpcMethod<>("catalog_submit", SubmitRequest.class, SubmitResponse.class);
 
     /** Returns the leader's version, once a majority has confirmed the leader. */
-    public static final RpcMethod<VersionRequest, VersionResponse> GET_LEADER_VERSION =
-            new RpcMethod<>("catalog_get_leader_version", VersionRequest.class, VersionResponse.class);
+    public static final RpcMethod<VersionRequest, VersionResponse> GET_LEADER_VERSION = new RpcMethod<>(
+            "catalog_get_leader_version", VersionRequest.class, VersionResponse.class, Permission.ANY_NODE);
 
     /** Returns the versions that a node's copy has after the requested one. */
     public static final RpcMethod<CopyRequest, VersionResponse> GET_COPY =
-            new RpcMethod<>("catalog_get_copy", CopyRequest.class, VersionResponse.class);
+            new RpcMethod<>("catalog_get_copy", CopyRequest.class, VersionResponse.class, Permission.ANY_NODE);
 
     private CatalogProtocol() {}
 

@@ -12,6 +12,7 @@ import org.australis.catalog.CatalogProtocol.SubmitRequest;
 import org.australis.catalog.CatalogProtocol.SubmitResponse;
 import org.australis.catalog.CatalogProtocol.VersionRequest;
 import org.australis.catalog.CatalogProtocol.VersionResponse;
+import org.australis.catalog.metadata.OriginEntry;
 import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
@@ -73,6 +74,7 @@ public final class ReplicatedCatalog implements Catalog {
         restoreGuard = new RestoreGuard(endpoint.environment(), copy);
         this.publisher = new CatalogPublisher(copy::getCatalogId);
         this.watches = new WatchSelector(endpoint.messenger(), copy, this::publishCopy);
+        endpoint.authenticator().setCatalogOrigin(OriginEntry.findOrigin(copy.getReceivedState()));
     }
 
     /** Starts watching. {@code votersByDistance} lists the voters from nearest to farthest. */
@@ -107,6 +109,9 @@ public final class ReplicatedCatalog implements Catalog {
 
     @Override
     public String describeRestoreHold() {
+        if (copy.belongsToAnotherCatalog()) {
+            return "node " + endpoint.name() + " accepts no input and only admin.token, since " + getDivergence();
+        }
         return restoreGuard.isWaiting()
                 ? "node " + endpoint.name()
                         + " has been restored from a backup, and accepts no input and only admin.token until it has reached the catalog leader"
@@ -365,6 +370,7 @@ public final class ReplicatedCatalog implements Catalog {
     }
 
     private void notifyReceiptListeners() {
+        endpoint.authenticator().setCatalogOrigin(OriginEntry.findOrigin(getReceivedState()));
         receiptListeners.forEach(listener -> listener.accept(getReceivedState()));
         completeWaiters(receiptWaiters, getReceivedState());
     }

@@ -28,6 +28,7 @@ public final class Authenticator {
     private final @Nullable String nodeTokenHash;
     private volatile Principal initialAdmin;
     private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
+    private final List<Runnable> originListeners = new CopyOnWriteArrayList<>();
     /** Tokens that the leader's catalog lacked after they had been presented. */
     private final Set<BearerToken> foreignTokens = ConcurrentHashMap.newKeySet();
 
@@ -35,6 +36,7 @@ public final class Authenticator {
     private volatile Tokens tokens = new Tokens(NO_CATALOG, Map.of(), "", List.of());
     private volatile Set<String> removedNodes = Set.of();
     private volatile boolean ownNodeRemoved;
+    private volatile long catalogOrigin;
 
     /**
      * Accepts no client before {@link #setTokens}, since any token may have been revoked.
@@ -106,6 +108,24 @@ public final class Authenticator {
     /** Calls {@code listener} on the event loop after a token has been revoked or a node removed. */
     public void addRevocationListener(Runnable listener) {
         revocationListeners.add(listener);
+    }
+
+    /** Returns the id of the restored backup that this node's catalog continues, or 0 if there is none or the node has no catalog. */
+    public long getCatalogOrigin() {
+        return catalogOrigin;
+    }
+
+    /** Call it on the event loop. */
+    public void setCatalogOrigin(long origin) {
+        if (catalogOrigin != origin) {
+            catalogOrigin = origin;
+            originListeners.forEach(Runnable::run);
+        }
+    }
+
+    /** Calls {@code listener} on the event loop after {@link #getCatalogOrigin} has changed. */
+    public void addOriginListener(Runnable listener) {
+        originListeners.add(listener);
     }
 
     public boolean isRevoked(Principal principal) {

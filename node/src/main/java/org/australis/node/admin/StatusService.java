@@ -40,12 +40,13 @@ import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.ClusterStatus.NodeStatus;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+import org.australis.protocol.security.Permission;
 import org.australis.transport.Endpoint;
 
 /** Serves GET_STATUS by asking every node, so it shows what is reachable from this side of a split. */
 public final class StatusService {
     private static final RpcMethod<ReportRequest, NodeReport> GET_NODE_REPORT =
-            new RpcMethod<>("get_node_report", ReportRequest.class, NodeReport.class);
+            new RpcMethod<>("get_node_report", ReportRequest.class, NodeReport.class, Permission.ANY_NODE);
 
     private static final long OVERLOAD_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
     private static final long REFRESH_DELAY_NANOS = 250 * Timestamps.MILLISECOND;
@@ -105,9 +106,10 @@ public final class StatusService {
 
     public void start() {
         endpoint.rpc()
-                .register(
+                .registerWithCaller(
                         GET_NODE_REPORT,
-                        request -> probeOverload().thenApply(overloaded -> createReport(request, overloaded)));
+                        (caller, request) -> probeOverload()
+                                .thenApply(overloaded -> createReport(request, overloaded, caller.isForeign())));
         endpoint.rpc()
                 .register(
                         AdminMethods.PING,
@@ -136,7 +138,8 @@ public final class StatusService {
         return overloaded;
     }
 
-    private NodeReport createReport(ReportRequest request, boolean overloaded) {
+    /** The copies and replicas of this node mean nothing to a foreign one. */
+    private NodeReport createReport(ReportRequest request, boolean overloaded, boolean isCallerForeign) {
         return new NodeReport(
                 catalog.getSnapshot().getVersion() > 0
                         && catalog.getDivergence().isEmpty(),
@@ -145,11 +148,13 @@ public final class StatusService {
                 diskProblem.get(),
                 overloaded,
                 catalogProblem.get(),
-                unrepairedPartitions.get(),
-                localScanErrors.get(),
-                localFragments.get().stream()
-                        .filter(fragment -> request.queryId() == 0 || fragment.queryId() == request.queryId())
-                        .toList());
+                isCallerForeign ? List.of() : unrepairedPartitions.get(),
+                isCallerForeign ? List.of() : localScanErrors.get(),
+                isCallerForeign
+                        ? List.of()
+                        : localFragments.get().stream()
+                                .filter(fragment -> request.queryId() == 0 || fragment.queryId() == request.queryId())
+                                .toList());
     }
 
     private CompletableFuture<ClusterStatus> getStatus(NameRequest request) {

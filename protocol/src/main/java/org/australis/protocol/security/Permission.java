@@ -11,6 +11,8 @@ public enum Permission {
     READ_TABLES,
     INGEST,
     ADMIN,
+    /** As {@link #INTERNAL}, but also for a node whose catalog has another origin, or that has none yet. */
+    ANY_NODE,
     /** The traffic between nodes, which no token permits. */
     INTERNAL
 }

@@ -20,7 +20,7 @@ public enum Role {
             case READ_TABLES -> this == READ_TABLES || hasPermission(Permission.ADMIN);
             case INGEST -> this == INGEST || hasPermission(Permission.ADMIN);
             case ADMIN -> this == ADMIN || this == NODE;
-            case INTERNAL -> this == NODE;
+            case ANY_NODE, INTERNAL -> this == NODE;
         };
     }
 

@@ -47,9 +47,7 @@ public final class ClusterRestore {
         manifest = Manifest.readManifest(directory);
         blocks = new BlockStore(directory);
         var _ = ConcurrentTasks.mapAll(manifest.listAllFiles(), CONCURRENT_FILE_COUNT, this::verifyFile);
-        catalog = new CatalogImage(
-                manifest.restoredCatalogId(),
-                blocks.readCatalog(manifest.catalog()).state());
+        catalog = blocks.readCatalog(manifest.catalog()).createRestoredImage(manifest.restoredCatalogId());
     }
 
     /** Throws CORRUPT if a node must not start on {@code dataDirectory}. */

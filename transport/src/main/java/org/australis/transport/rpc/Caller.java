@@ -2,5 +2,5 @@ package org.australis.transport.rpc;
 
 import org.australis.protocol.security.Principal;
 
-/** The sender of one request. */
-public record Caller(Principal principal, CallerCheck check) {}
+/** The sender of one request. For {@code isForeign}, see {@code Session.isForeign}. */
+public record Caller(Principal principal, boolean isForeign, CallerCheck check) {}

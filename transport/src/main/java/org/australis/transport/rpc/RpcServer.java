@@ -21,6 +21,7 @@ import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.Json;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.RpcMethod;
+import org.australis.protocol.security.Permission;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.SessionHandler;
 import org.slf4j.Logger;
@@ -78,7 +79,7 @@ final class RpcServer {
                 }
                 return;
             }
-            Caller caller = new Caller(session.getPrincipal(), () -> checkCaller(session, callId));
+            Caller caller = new Caller(session.getPrincipal(), session.isForeign(), () -> checkCaller(session, callId));
             invokeHandler(caller, methodName, message.readChunks())
                     .thenAccept(response -> sendResponse(session, callId, methodName, Json.encodeChunks(response)))
                     .exceptionally(failure -> {
@@ -123,6 +124,12 @@ final class RpcServer {
         }
         try {
             caller.principal().requirePermission(registration.method().permission(), methodName);
+            if (caller.isForeign() && registration.method().permission() != Permission.ANY_NODE) {
+                throw new AustralisException(
+                        AustralisException.Code.UNAVAILABLE,
+                        "node " + caller.principal().name()
+                                + " and the node that it has called do not follow the same catalog");
+            }
             return registration.handler().apply(caller, body);
         } catch (RuntimeException exception) {
             return CompletableFuture.failedFuture(exception);

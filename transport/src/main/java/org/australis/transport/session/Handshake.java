@@ -12,9 +12,16 @@ import org.australis.transport.Authenticator;
  *
  * @param linkId a random number, which names the link together with the dialer's name and principal
  * @param isResumption whether the connection is a further path of an existing link
+ * @param catalogOrigin that of a node; see {@link Authenticator#getCatalogOrigin}
  */
 record Handshake(
-        String name, String token, TrafficClass trafficClass, PeerKind peerKind, long linkId, boolean isResumption) {
+        String name,
+        String token,
+        TrafficClass trafficClass,
+        PeerKind peerKind,
+        long linkId,
+        boolean isResumption,
+        long catalogOrigin) {
     static final int PROTOCOL_VERSION = 6;
     static final int MAX_BYTES = 1024;
 
@@ -44,7 +51,7 @@ record Handshake(
 
     /** Creates the handshake of a link that is never resumed. */
     Handshake(String name, String token, TrafficClass trafficClass, PeerKind peerKind) {
-        this(name, token, trafficClass, peerKind, 0, false);
+        this(name, token, trafficClass, peerKind, 0, false, 0);
     }
 
     byte[] encode() {
@@ -57,6 +64,9 @@ record Handshake(
         writer.writeEnum(peerKind);
         writer.writeLong(linkId);
         writer.writeBoolean(isResumption);
+        if (catalogOrigin != 0) {
+            writer.writeLong(catalogOrigin);
+        }
         return writer.toByteArray();
     }
 
@@ -85,7 +95,8 @@ record Handshake(
                 reader.readEnum(TrafficClass.values()),
                 reader.readEnum(PeerKind.values()),
                 reader.readLong(),
-                reader.readBoolean());
+                reader.readBoolean(),
+                reader.remaining() > 0 ? reader.readLong() : 0);
     }
 
     /** Checks the claim against the token or against {@code certifiedName}, the name in the connection's certificate. */

@@ -82,7 +82,7 @@ final class InboundConnection implements Transport.Handler {
             return link == null ? null : link.addPath(connection, kind);
         }
         Link link = new Link(messenger, connection, kind, handshake.name(), principal, handshake, null);
-        messenger.addLink(link);
+        messenger.addAcceptedLink(link, handshake);
         return link.getActivePath();
     }
 

@@ -29,6 +29,7 @@ final class MultiplexedSession implements Session {
     private @Nullable SubscriberMemory memory;
     private long reservedBytes;
     private long sessionId;
+    private boolean isForeign;
     private boolean closed;
 
     /** Creates a session. {@code dialer} is null on the accepting side. */
@@ -47,6 +48,11 @@ final class MultiplexedSession implements Session {
     @Override
     public Principal getPrincipal() {
         return principal;
+    }
+
+    @Override
+    public boolean isForeign() {
+        return isForeign;
     }
 
     @Override
@@ -152,9 +158,14 @@ final class MultiplexedSession implements Session {
         this.sessionId = sessionId;
         peerClock = link.getPeerClock();
         principal = link.getPrincipal();
+        isForeign = messenger.isForeignLink(link);
     }
 
     void accept(Function<Session, SessionHandler> acceptor) {
+        if (isForeign && !service.acceptsForeignNodes()) {
+            close();
+            return;
+        }
         try {
             handler = acceptor.apply(this);
         } catch (RuntimeException exception) {

@@ -40,6 +40,11 @@ public enum Service {
         return permission;
     }
 
+    /** Returns whether a {@linkplain Session#isForeign foreign} node may open it. The catalog's services compare its id themselves. */
+    boolean acceptsForeignNodes() {
+        return this == RPC || this == RAFT || this == CATALOG_WATCH || this == RELAY;
+    }
+
     /** Returns whether a node's answer can hold all rows of one timestamp, which only a memory quota bounds. */
     boolean carriesSegments() {
         return this == FEED

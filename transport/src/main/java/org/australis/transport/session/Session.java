@@ -22,6 +22,12 @@ public interface Session {
     /** Returns who the peer has authenticated as. */
     Principal getPrincipal();
 
+    /**
+     * Returns whether the session was accepted from a node whose catalog has another origin. Its epochs, rows and checkpoints belong to
+     * another history, so it may only read the catalog and reports.
+     */
+    boolean isForeign();
+
     boolean isOpen();
 
     /** Counts incomplete messages in {@code memory}. A message for which it has no capacity resets the session. */

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,7 @@ public final class SessionMessenger implements Messenger {
     private final Map<Service, Function<Session, SessionHandler>> acceptors = new EnumMap<>(Service.class);
     private final Map<DialerKey, Dialer> dialers = new LinkedHashMap<>();
     private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private final Set<Link> foreignLinks = new HashSet<>();
     private final LinkTimeouts timeouts;
     private final ObserverClock observerClock;
     private final ArrayDeque<Link> linksToFlush = new ArrayDeque<>();
@@ -101,6 +103,7 @@ public final class SessionMessenger implements Messenger {
     public void acceptConnections() {
         peerKind = Handshake.PeerKind.NODE;
         authenticator.addRevocationListener(this::closeRevokedLinks);
+        authenticator.addOriginListener(this::closeNodeLinks);
         environment.transport().listen(this::acceptConnection);
         listen(Service.RELAY, session -> new TunnelForwarder(name, environment.transport(), config));
     }
@@ -269,7 +272,8 @@ public final class SessionMessenger implements Messenger {
                     trafficClass,
                     Handshake.PeerKind.TUNNEL_CLIENT,
                     linkId,
-                    isResumption);
+                    isResumption,
+                    0);
         }
         boolean isRelayedNode = peerKind == Handshake.PeerKind.NODE && pathKind != Path.Kind.DIRECT;
         return new Handshake(
@@ -278,7 +282,8 @@ public final class SessionMessenger implements Messenger {
                 trafficClass,
                 isRelayedNode ? Handshake.PeerKind.RELAYED_NODE : peerKind,
                 linkId,
-                isResumption);
+                isResumption,
+                authenticator.getCatalogOrigin());
     }
 
     Principal authenticatePeer(Handshake handshake, Transport.Connection connection) {
@@ -306,7 +311,20 @@ public final class SessionMessenger implements Messenger {
         scheduleTick();
     }
 
+    void addAcceptedLink(Link link, Handshake handshake) {
+        if (!handshake.peerKind().isClient() && handshake.catalogOrigin() != authenticator.getCatalogOrigin()) {
+            foreignLinks.add(link);
+        }
+        addLink(link);
+    }
+
+    /** See {@link Session#isForeign}. */
+    boolean isForeignLink(Link link) {
+        return foreignLinks.contains(link);
+    }
+
     void removeLink(Link link) {
+        foreignLinks.remove(link);
         link.getPeer().getLinks().remove(link);
         if (link.getPeer().getLinks().isEmpty()) {
             peers.remove(link.getPeerName());
@@ -374,6 +392,15 @@ public final class SessionMessenger implements Messenger {
                 link.refusePeer(Authenticator.createInvalidTokenError());
             } else if (authenticator.isOwnNodeRemoved()) {
                 link.close("this node has been removed");
+            }
+        }
+    }
+
+    /** Origins are compared only at the handshake. */
+    private void closeNodeLinks() {
+        for (Link link : listLinks()) {
+            if (isNode(link.getPeerName())) {
+                link.close("this node has received a restored catalog");
             }
         }
     }
