@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All three nodes have been restored from a backup, and n2 then starts with another directory. */
 @Timeout(120)
@@ -87,6 +88,28 @@ class LostClusterNodeTest {
                         .join()
                         .restoreHold())
                 .contains("accepts no input", "has diverged");
+    }
+
+    @Test
+    @ExpectedToFail(value = "N3561", withExceptions = AssertionError.class)
+    void nodeOfAnEarlierRestoreOfTheSameBackupExchangesNoData() throws Exception {
+        ClusterDirectory clusterDirectory = cluster.getDirectory();
+        List<String> nodes = clusterDirectory.readConfig().listNodeNames("r01");
+        cluster.close();
+        Files.move(clusterDirectory.getDataDirectory("n1"), directory.resolve("earlier"));
+        Directories.deleteRecursively(clusterDirectory.getDataDirectory("n0"));
+        new ClusterRestore(directory.resolve("backup")).restoreNodes(clusterDirectory, nodes);
+        cluster = new TestCluster(clusterDirectory);
+        cluster.stopNode("n1");
+        Directories.deleteRecursively(clusterDirectory.getDataDirectory("n1"));
+        Files.move(directory.resolve("earlier"), clusterDirectory.getDataDirectory("n1"));
+
+        cluster.startNode("n1");
+
+        assertThat(callNode("n1", "n0", AdminMethods.PING, new AdminMethods.Ping())
+                        .handle((_, error) -> String.valueOf(error))
+                        .join())
+                .contains("do not follow the same catalog");
     }
 
     @Test
