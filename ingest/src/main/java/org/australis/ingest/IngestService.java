@@ -281,7 +281,7 @@ public final class IngestService implements LocalPartitions {
         }
         return directories.hasCopy(request.id())
                 ? EntryChecksums.read(getPartition(request.id()).getMember().getStore(), request, true)
-                : CompletableFuture.completedFuture(new EntryChecksums(List.of(), false, List.of()));
+                : CompletableFuture.completedFuture(EntryChecksums.EMPTY);
     }
 
     private void retryOpening(PartitionEntry entry, RuntimeException error) {

@@ -8,6 +8,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.australis.core.batch.Batch;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores copies whose chunks store no terms. One chunk after a failover may have the entries that the new term has replaced. */
@@ -123,6 +125,32 @@ class RestoredEarlyLogTest {
         }
     }
 
+    /** The replaced chunk begins earlier than the committed one. Their predecessors would show that, but only one side has its own. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void chunkWithMoreSpansDoesNotWinIfAHolderLacksItsPredecessor(boolean isReplacedCopyTrimmed) {
+        members.forEach(SimulatedProcess::crash);
+        members.subList(1, 3).forEach(member -> restoreCopy(member, entry -> entry));
+        long chunkStartTime = editedTime - EDITED_OFFSET * TestSite.TICK;
+        rewriteCopy(members.getFirst(), (_, entry) -> {
+            if (entry.entry() instanceof LogEntry.Segment segment && segment.to() == chunkStartTime) {
+                return encodeSegment(segment, segment.from(), chunkStartTime - 1, 1);
+            }
+            return entry.entry() instanceof LogEntry.Segment segment && segment.from() == chunkStartTime
+                    ? encodeSegment(segment, chunkStartTime - 1, segment.to(), 1)
+                    : entry;
+        });
+        (isReplacedCopyTrimmed ? members.subList(0, 1) : members.subList(1, 3)).forEach(this::keepLastTwoChunks);
+        members.forEach(SimulatedProcess::restart);
+        world.runFor(30 * SECOND);
+
+        members.forEach(member -> assertLacksRows(member.getName(), chunkStartTime, chunkStartTime + TestSite.TICK));
+        forceRecovery();
+        cluster.getEntry()
+                .members()
+                .forEach(node -> assertRows(node, chunkStartTime + TestSite.TICK, site.getBoundary()));
+    }
+
     /** The member that returns afterwards has the replaced entry, and no other holder has one to compare it with. */
     @Test
     void forcedRecoveryComparesTheMembersThatAnswer() {
@@ -190,7 +218,11 @@ class RestoredEarlyLogTest {
     }
 
     private void assertLacksRows(String node) {
-        assertThatThrownBy(() -> ViewReads.readRows(cluster.findView(node), BEGINNING, END))
+        assertLacksRows(node, BEGINNING, END);
+    }
+
+    private void assertLacksRows(String node, long from, long to) {
+        assertThatThrownBy(() -> ViewReads.readRows(cluster.findView(node), from, to))
                 .hasMessageContaining("lacks rows");
     }
 
@@ -220,6 +252,8 @@ class RestoredEarlyLogTest {
 
     private void assertLacksOnlyTheEditedSegment(String node) {
         assertLacksRows(node);
+        // Only the committed version of the segment has a row at its last instant.
+        assertLacksRows(node, editedTime + TestSite.TICK - 1, editedTime + TestSite.TICK);
         assertRows(node, 0, editedTime);
         assertRows(node, editedTime + TestSite.TICK, site.getBoundary());
     }
@@ -267,19 +301,35 @@ class RestoredEarlyLogTest {
 
     /** {@code entryEditor} takes whether an entry is at {@link #EDITED_OFFSET} of the last chunk but one, and that entry. */
     private void rewriteCopy(SimulatedProcess member, BiFunction<Boolean, EncodedEntry, EncodedEntry> entryEditor) {
-        SimulatedProcess host = world.addProcess("backup-of-" + member.getName(), IngestCluster.HOME);
+        editChunkFiles(member, "backup-of-", (storage, paths) -> {
+            for (String path : paths) {
+                boolean isReplaced = path.equals(paths.get(paths.size() - 2));
+                EarlyChunks.rewriteChunk(
+                        storage,
+                        path,
+                        (offset, entry) -> entryEditor.apply(isReplaced && offset == EDITED_OFFSET, entry));
+            }
+            Storage.File marker = storage.open(RestoreMarkers.DIRECTORY + "/1");
+            marker.sync(marker::close);
+        });
+    }
+
+    private void keepLastTwoChunks(SimulatedProcess member) {
+        editChunkFiles(
+                member,
+                "trimmed-",
+                (storage, paths) -> paths.subList(0, paths.size() - 2).forEach(storage::delete));
+    }
+
+    /** {@code editor} takes the storage of a copy of the member's disk, and the paths of its chunks. The copy then replaces that disk. */
+    private void editChunkFiles(SimulatedProcess member, String hostPrefix, BiConsumer<Storage, List<String>> editor) {
+        SimulatedProcess host = world.addProcess(hostPrefix + member.getName(), IngestCluster.HOME);
         host.restoreDisk(member.getDisk().copy());
-        Storage storage = host.start().storage();
-        List<String> paths = host.getDisk().listFiles().stream()
-                .filter(path -> path.contains("/log/"))
-                .toList();
-        for (String path : paths) {
-            boolean isReplaced = path.equals(paths.get(paths.size() - 2));
-            EarlyChunks.rewriteChunk(
-                    storage, path, (offset, entry) -> entryEditor.apply(isReplaced && offset == EDITED_OFFSET, entry));
-        }
-        Storage.File marker = storage.open(RestoreMarkers.DIRECTORY + "/1");
-        marker.sync(marker::close);
+        editor.accept(
+                host.start().storage(),
+                host.getDisk().listFiles().stream()
+                        .filter(path -> path.contains("/log/"))
+                        .toList());
         world.runFor(SECOND / 10);
         member.restoreDisk(host.getDisk().copy());
     }

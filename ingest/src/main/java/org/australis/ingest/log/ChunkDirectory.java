@@ -221,12 +221,12 @@ final class ChunkDirectory {
 
     /**
      * Takes the entries of {@code chunk} in {@code indexes} out of use, and marks the copy as unrepaired. The name of the former file
-     * records {@code indexes} for the holders that compare their logs later.
+     * records {@code indexes} for the holders that compare their logs later. {@code rowsEnd} is a time after the rows of every version of them.
      */
-    void discardDisputedEntries(Chunk chunk, Span indexes) {
+    void discardDisputedEntries(Chunk chunk, Span indexes, long rowsEnd) {
         SpanSet omittedIndexes = new SpanSet();
         omittedIndexes.add(indexes.from(), indexes.to());
-        List<Chunk> runs = copyRuns(chunk, omittedIndexes);
+        List<Chunk> runs = copyRuns(chunk, omittedIndexes, rowsEnd);
         UnrepairedFiles.addFile(
                 storage,
                 chunk.getPath(),
@@ -264,15 +264,15 @@ final class ChunkDirectory {
     }
 
     private List<Chunk> splitChunk(Chunk chunk, AustralisException damage, SpanSet omittedIndexes) {
-        List<Chunk> runs = copyRuns(chunk, omittedIndexes);
+        List<Chunk> runs = copyRuns(chunk, omittedIndexes, Timestamps.BEGINNING);
         RecordFile.quarantineFile(storage, chunk.getPath(), damage);
         return adoptRuns(runs);
     }
 
     /** Copies the other intact entries to temporary files, and unloads {@code chunk}. */
-    private List<Chunk> copyRuns(Chunk chunk, SpanSet omittedIndexes) {
+    private List<Chunk> copyRuns(Chunk chunk, SpanSet omittedIndexes, long otherRowsEnd) {
         ChunkSalvage salvage = createSalvage(chunk.getPath(), chunk.getEndIndex() - 1);
-        salvage.omitEntries(omittedIndexes);
+        salvage.omitEntries(omittedIndexes, otherRowsEnd);
         List<Chunk> runs = salvage.copyRuns(chunk.getFirstIndex(), chunk.getPriorRowsEnd(), chunk.computeRowsEnd());
         chunk.unload();
         return runs;

@@ -23,6 +23,7 @@ final class ChunkSalvage {
     private final long checkpointIndex;
     private Predicate<LogEntry.Segment> isInCheckpoint = _ -> false;
     private SpanSet omittedIndexes = new SpanSet();
+    private long omittedRowsEnd = Timestamps.BEGINNING;
     private final List<Chunk> runs = new ArrayList<>();
     private @Nullable Chunk currentRun;
     private long sourceFirstIndex;
@@ -52,9 +53,10 @@ final class ChunkSalvage {
         isInCheckpoint = test;
     }
 
-    /** Leaves out the entries that other chunks hold. */
-    void omitEntries(SpanSet indexes) {
+    /** Leaves out the entries at {@code indexes}. Another version of them may have rows before {@code otherRowsEnd}. */
+    void omitEntries(SpanSet indexes, long otherRowsEnd) {
         omittedIndexes = indexes;
+        omittedRowsEnd = otherRowsEnd;
     }
 
     /**
@@ -250,7 +252,9 @@ final class ChunkSalvage {
             currentRun = null;
         } else {
             if (currentRun == null) {
-                currentRun = Chunk.create(storage, targetPaths.apply(nextIndex), nextIndex, rowsEnd, termId);
+                long priorRowsEnd =
+                        omittedIndexes.contains(nextIndex - 1, nextIndex) ? Math.max(rowsEnd, omittedRowsEnd) : rowsEnd;
+                currentRun = Chunk.create(storage, targetPaths.apply(nextIndex), nextIndex, priorRowsEnd, termId);
                 runs.add(currentRun);
             }
             currentRun.append(entry);

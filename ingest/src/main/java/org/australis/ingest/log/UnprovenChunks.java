@@ -96,8 +96,8 @@ public final class UnprovenChunks {
     }
 
     /** See {@link ChunkDirectory#discardDisputedEntries}. The log must be opened again afterwards. */
-    public void discardDisputedEntries(Chunk chunk, Span indexes) {
-        directory.discardDisputedEntries(chunk, indexes);
+    public void discardDisputedEntries(Chunk chunk, Span indexes, long rowsEnd) {
+        directory.discardDisputedEntries(chunk, indexes, rowsEnd);
     }
 
     /** Records that the check need not be repeated until the next restore. */

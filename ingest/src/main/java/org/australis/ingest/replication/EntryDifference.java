@@ -6,14 +6,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
 
 /** The entries at which two holders' answers to one {@link EntryChecksums.Request} differ. */
 final class EntryDifference {
     private final List<EntryChecksums.Entry> ownEntries = new ArrayList<>();
     private final List<EntryChecksums.Entry> otherEntries = new ArrayList<>();
+    private final EntryChecksums own;
+    private final EntryChecksums other;
     private final boolean hasSameIndexes;
 
     EntryDifference(EntryChecksums own, EntryChecksums other) {
+        this.own = own;
+        this.other = other;
         Map<Long, EntryChecksums.Entry> otherByIndex = new HashMap<>();
         other.entries().forEach(entry -> otherByIndex.put(entry.index(), entry));
         hasSameIndexes = own.entries().stream().allMatch(entry -> otherByIndex.containsKey(entry.index()));
@@ -34,14 +39,33 @@ final class EntryDifference {
         return ownEntries.stream().mapToLong(EntryChecksums.Entry::index);
     }
 
-    /** Returns whether the own entries cover all spans of the other holder's, and more. */
-    boolean isOwnSuperset() {
-        return hasSameIndexes && coversSpans(ownEntries, otherEntries) && !coversSpans(otherEntries, ownEntries);
+    /** Returns a time after the rows of the other holder's differing entries. */
+    long findOtherRowsEnd() {
+        return otherEntries.stream().mapToLong(EntryChecksums.Entry::rowsEnd).reduce(Timestamps.BEGINNING, Math::max);
     }
 
-    /** Returns whether the other holder's entries cover all spans of the own ones, and more. */
+    /** Returns whether the own entries cover all spans of the other holder's and more, and that proves them. */
+    boolean isOwnSuperset() {
+        return canCompareSpans(own.commitIndex())
+                && coversSpans(ownEntries, otherEntries)
+                && !coversSpans(otherEntries, ownEntries);
+    }
+
+    /** Returns whether the other holder's entries cover all spans of the own ones and more, and that proves them. */
     boolean isOwnSubset() {
-        return hasSameIndexes && coversSpans(otherEntries, ownEntries) && !coversSpans(ownEntries, otherEntries);
+        return canCompareSpans(other.commitIndex())
+                && coversSpans(otherEntries, ownEntries)
+                && !coversSpans(ownEntries, otherEntries);
+    }
+
+    /**
+     * The additional spans of replaced entries are committed at other indexes up to their holder's {@code commitIndex}. An overlap or a
+     * second difference shows that only if both holders have all of those indexes.
+     */
+    private boolean canCompareSpans(long commitIndex) {
+        return hasSameIndexes
+                && getIndexes().allMatch(index -> index <= commitIndex)
+                && commitIndex < Math.min(own.prefixEndIndex(), other.prefixEndIndex());
     }
 
     private static boolean coversSpans(List<EntryChecksums.Entry> covering, List<EntryChecksums.Entry> covered) {

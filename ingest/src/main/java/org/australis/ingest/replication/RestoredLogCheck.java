@@ -12,6 +12,7 @@ import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.Chunk;
 import org.australis.ingest.log.UnprovenChunks;
 import org.australis.ingest.store.PartitionStore;
@@ -44,6 +45,10 @@ public final class RestoredLogCheck {
     private final List<Chunk> unconfirmedChunks;
 
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+    /** A time after the rows that other holders have, or have had, at {@link #differingIndexes}. */
+    private long differingRowsEnd = Timestamps.BEGINNING;
+
     private int chunkIndex;
     private long roundCount;
     private boolean waitsForAllMembers = true;
@@ -111,7 +116,7 @@ public final class RestoredLogCheck {
         List<Span> indexes = differingIndexes.intersect(chunk.getFirstIndex(), chunk.getEndIndex());
         if (!indexes.isEmpty()) {
             unprovenChunks.discardDisputedEntries(
-                    chunk, new Span(indexes.getFirst().from(), indexes.getLast().to()));
+                    chunk, new Span(indexes.getFirst().from(), indexes.getLast().to()), differingRowsEnd);
         }
     }
 
@@ -211,6 +216,9 @@ public final class RestoredLogCheck {
         differences.stream()
                 .flatMapToLong(EntryDifference::getIndexes)
                 .forEach(index -> differingIndexes.add(index, index + 1));
+        differingRowsEnd = differences.stream()
+                .mapToLong(EntryDifference::findOtherRowsEnd)
+                .reduce(differingRowsEnd, Math::max);
         if (differences.stream().anyMatch(EntryDifference::isOwnSubset)) {
             subsetChunks.add(chunk);
         } else if (!differences.isEmpty()) {
@@ -222,7 +230,10 @@ public final class RestoredLogCheck {
                 long firstIndex = Math.max(indexes.from(), chunk.getFirstIndex());
                 long endIndex = Math.min(indexes.to(), chunk.getEndIndex());
                 differingIndexes.add(firstIndex, endIndex);
-                hasUndecidedChunk |= firstIndex < endIndex;
+                if (firstIndex < endIndex) {
+                    hasUndecidedChunk = true;
+                    differingRowsEnd = Math.max(differingRowsEnd, answer.disputedRowsEnd());
+                }
             }
         }
     }
