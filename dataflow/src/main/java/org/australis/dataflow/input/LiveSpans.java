@@ -43,10 +43,13 @@ final class LiveSpans {
         return parts;
     }
 
-    void removeExpired(long nowNanos) {
+    /** An expired span stays reported from {@code neededFrom} on, since a member that was paused can report it again, with a later origin. */
+    void removeExpired(long nowNanos, long neededFrom) {
         while (!entries.isEmpty()
                 && nowNanos - entries.getFirst().reportNanos() > PartitionView.ARRIVAL_HISTORY_NANOS) {
-            reportedSpans.removeSpan(entries.removeFirst().span());
+            StreamSpan span = entries.removeFirst().span();
+            reportedSpans.removeSpan(
+                    new StreamSpan(span.streams(), Timestamps.BEGINNING, Math.min(span.to(), neededFrom)));
         }
         reportedSpans.mergeGroups();
     }

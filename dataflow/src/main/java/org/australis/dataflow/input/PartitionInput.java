@@ -138,7 +138,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
         } else if (nowNanos - responsiveNanos > PartitionView.ARRIVAL_HISTORY_NANOS) {
             outageEndNanos = nowNanos;
         }
-        liveSpans.removeExpired(nowNanos);
+        liveSpans.removeExpired(nowNanos, neededFrom);
         buffer.compactCoverage();
         heldSpans = null;
         if (!readers.isEmpty()) {
