@@ -11,13 +11,30 @@ import java.util.List;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.workload.QueryTemplate;
+import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 
 /** Drops a query while one replica of its record is ahead of the other. */
 class DroppedRecordTest {
     @Test
     void replicaThatIsBehindComputesWhatOnlyALostDiskHeld() {
-        Simulation simulation = new Simulation(2, THREE_REGIONS, List.of(EVENTS));
+        verifyRecordAfterDiskLoss(new Simulation(2, THREE_REGIONS, List.of(EVENTS)), 0);
+    }
+
+    /** A recomputation cannot replace the drain, since the input expires before the replicas return. */
+    @Test
+    void drainKeepsTheInputThatOnlyALostDiskHadProcessed() {
+        verifyRecordAfterDiskLoss(
+                new Simulation(
+                        new SimulatedWorld(2),
+                        THREE_REGIONS,
+                        List.of(EVENTS),
+                        THREE_REGIONS.getSiteCount(),
+                        5 * SECOND),
+                20 * SECOND);
+    }
+
+    private static void verifyRecordAfterDiskLoss(Simulation simulation, long outageNanos) {
         simulation
                 .getCluster()
                 .executeSql(PIPELINE.formatStatement().replace("WITH (max", "WITH (start = 'earliest', max"));
@@ -30,6 +47,7 @@ class DroppedRecordTest {
         simulation.runFor(4 * SECOND);
 
         getNode(simulation, replicas.getFirst()).eraseDisk();
+        simulation.runFor(outageNanos);
         simulation.healAll();
         simulation.runFor(40 * SECOND);
         RecordReader replay = new RecordReader(simulation, PIPELINE.name(), Timestamps.BEGINNING);
