@@ -15,6 +15,7 @@ import org.australis.catalog.CatalogSnapshot;
  * @param componentIds equal for two processes if any traffic can pass between them, directly or through running nodes
  * @param newAssignments the (query or partition name, node) pairs whose node may still be copying state
  * @param hungDisks the nodes whose fsyncs hang
+ * @param delayedSources the sources that have stopped sending, but whose last input is still on a slow link
  * @param hasOtherFault whether a process is inactive, busy or has a wrong clock, a disk is limited or a link is blocked
  */
 public record ClusterSample(
@@ -25,6 +26,7 @@ public record ClusterSample(
         Set<List<String>> newAssignments,
         CatalogSnapshot catalog,
         Set<String> hungDisks,
+        Set<String> delayedSources,
         boolean hasOtherFault) {
     public boolean faultFree() {
         return hungDisks.isEmpty() && !hasOtherFault;

@@ -31,6 +31,7 @@ public final class ClusterSampler {
     private final Map<String, SimulatedDisk> disks = new HashMap<>();
     private final Map<String, Integer> lastInactiveTicks = new HashMap<>();
     private final Map<String, Integer> lastSlowTicks = new HashMap<>();
+    private final Map<String, Integer> lastArrivalTicks = new HashMap<>();
     private final Set<SimulatedDisk> corruptedDisks = new HashSet<>();
     private final Set<SimulatedDisk> recoveredDisks = new HashSet<>();
     private final Set<String> erasedProcesses = new HashSet<>();
@@ -92,12 +93,27 @@ public final class ClusterSampler {
                 Set.copyOf(newAssignments),
                 catalog,
                 hungDisks,
+                listDelayedSources(tick, sources, activeProcesses),
                 hasOtherFault);
         // Equal samples share one instance, which makes comparing them cheap for the invariants.
         if (lastSample == null || !sample.equals(lastSample)) {
             lastSample = sample;
         }
         return lastSample;
+    }
+
+    private Set<String> listDelayedSources(int tick, List<SourceHistory> sources, Set<String> activeProcesses) {
+        Set<String> delayedSources = new HashSet<>();
+        for (SourceHistory source : sources) {
+            String name = source.getProcessName();
+            if (activeProcesses.contains(name)) {
+                int delayTicks = (int) Math.ceilDiv(world.getNetwork().getExtraDelay(name), InputData.TICK_NANOS);
+                lastArrivalTicks.merge(name, tick + delayTicks, Math::max);
+            } else if (tick <= lastArrivalTicks.getOrDefault(name, -1)) {
+                delayedSources.add(name);
+            }
+        }
+        return delayedSources;
     }
 
     /** Returns whether the process is active and has not restarted since the last sample. */

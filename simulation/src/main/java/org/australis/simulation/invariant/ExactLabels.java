@@ -24,8 +24,9 @@ import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
 
 /**
- * Each tentative version is exactly the result over all input but the spans of sites that its label names. Only a fragment that was unreachable
- * explains more. A version of a monotonic query or a semi-join may also keep the rows of those that it replaces.
+ * Each tentative version is exactly the result over all input but the spans of sites that its label names, and the added sites that it
+ * declares as unknown. Only a fragment that was unreachable explains more.
+ * A version of a monotonic query or a semi-join may also keep the rows of those that it replaces.
  */
 final class ExactLabels implements Invariant {
     private record TableSite(String table, String site) {}
@@ -53,20 +54,19 @@ final class ExactLabels implements Invariant {
                                     .isEmpty())) {
                 continue;
             }
-            List<Row> expectedRows = resultsByLabel
-                    .computeIfAbsent(
-                            collectAbsentSpans(history, subscriber, version),
-                            label -> computeResult(history, subscriber, label))
-                    .subMap(version.span().from(), version.span().to())
-                    .values()
-                    .stream()
-                    .flatMap(List::stream)
+            List<List<Row>> expectedResults = listPossibleAbsences(history, subscriber, version).stream()
+                    .map(absences -> resultsByLabel
+                            .computeIfAbsent(absences, label -> computeResult(history, subscriber, label))
+                            .subMap(version.span().from(), version.span().to())
+                            .values()
+                            .stream()
+                            .flatMap(List::stream)
+                            .toList())
                     .toList();
-            if (isMonotonic
-                    ? !version.rows().containsAll(expectedRows)
-                    : !version.rows().equals(expectedRows)) {
+            if (expectedResults.stream()
+                    .noneMatch(isMonotonic ? version.rows()::containsAll : version.rows()::equals)) {
                 return Optional.of(version.receipt() + " has " + version.rows() + ", but the result without "
-                        + version.label() + " is " + expectedRows);
+                        + version.label() + " is " + expectedResults.getFirst());
             }
         }
         return Optional.empty();
@@ -76,6 +76,24 @@ final class ExactLabels implements Invariant {
     private static boolean canBeExact(History history, TentativeVersion version) {
         return IntStream.range(0, history.topology().getSiteCount())
                 .noneMatch(site -> version.mayLackUnknownSite(history, site));
+    }
+
+    /** Returns the absent spans of the label, and those with each suffix of its unknown sites wholly absent. */
+    private static List<Map<TableSite, List<Span>>> listPossibleAbsences(
+            History history, SubscriberHistory subscriber, TentativeVersion version) {
+        List<Map<TableSite, List<Span>>> candidates = new ArrayList<>();
+        candidates.add(collectAbsentSpans(history, subscriber, version));
+        List<TableSite> unknownSites = version.absentInput().stream()
+                .flatMap(entry -> version.listUnknownSites(history, subscriber, entry).stream()
+                        .map(site -> new TableSite(entry.table(), site)))
+                .distinct()
+                .toList();
+        for (TableSite site : unknownSites.reversed()) {
+            Map<TableSite, List<Span>> absences = new HashMap<>(candidates.getLast());
+            absences.put(site, List.of(new Span(Timestamps.BEGINNING, Timestamps.END)));
+            candidates.add(absences);
+        }
+        return candidates;
     }
 
     /** Only the spans of sites that the version also names to its users count. */

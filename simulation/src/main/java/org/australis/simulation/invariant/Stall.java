@@ -84,6 +84,7 @@ final class Stall implements Invariant {
                     .mapToObj(Topology::getSourceName)
                     .filter(activeProcesses::contains)
                     .forEach(undeliveredSources::add);
+            undeliveredSources.addAll(entry.getValue().delayedSources());
             Supply supply = new SupplySearch(
                             history,
                             entry.getKey(),

@@ -49,7 +49,7 @@ final class TentativeRows implements Invariant {
         AbsentFragments fragments = new AbsentFragments(history, subscriber);
         boolean isConvex = subscriber.getQuery().template().getShape() != QueryTemplate.Shape.GENERAL;
         for (TentativeVersion version : versions) {
-            Set<TableSite> absentSites = findAbsentSites(history, version, fragments);
+            Set<TableSite> absentSites = findAbsentSites(history, subscriber, version, fragments);
             if (isConvex || absentSites.isEmpty()) {
                 Set<Row> rows = new HashSet<>(version.rows());
                 Optional<Row> omittedRow = requiredRowsByAbsentSites
@@ -70,10 +70,12 @@ final class TentativeRows implements Invariant {
     }
 
     private static Set<TableSite> findAbsentSites(
-            History history, TentativeVersion version, AbsentFragments fragments) {
+            History history, SubscriberHistory subscriber, TentativeVersion version, AbsentFragments fragments) {
         Set<TableSite> sites = new HashSet<>();
         for (MissingInput entry : version.absentInput()) {
             List<String> hiddenTables = fragments.listHiddenTables(version, entry.fragment());
+            version.listUnknownSites(history, subscriber, entry)
+                    .forEach(site -> sites.add(new TableSite(entry.table(), Integer.parseInt(site))));
             for (int site = 0; site < history.topology().getSiteCount(); site++) {
                 if (version.mayLackUnknownSite(history, site) || entry.sites().contains(String.valueOf(site))) {
                     sites.add(new TableSite(entry.table(), site));

@@ -4,10 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Label;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
@@ -62,5 +65,34 @@ record TentativeVersion(
         return !absentInput.isEmpty()
                 && firstTick > history.samples().firstKey()
                 && InputData.getTickStart(firstTick) >= stableFrontier;
+    }
+
+    /**
+     * Returns the sites that {@code entry} declares as unknown, in the order of their creation: those with a stream that is newer than the
+     * label's membership version. The stable output of another replica may have passed their start. If the query has another table whose
+     * version has risen too, the first ones may be known.
+     */
+    List<String> listUnknownSites(History history, SubscriberHistory subscriber, MissingInput entry) {
+        QueryPlan plan = history.findPlan(subscriber).orElse(null);
+        if (plan == null || !entry.includesUnknownSites()) {
+            return List.of();
+        }
+        CatalogSnapshot catalog = history.samples().lastEntry().getValue().catalog();
+        return catalog.get(TableEntry.KIND, entry.table()).streams().stream()
+                .filter(stream -> !stream.site().isEmpty()
+                        && history.sources()
+                                        .get(Integer.parseInt(stream.site()))
+                                        .getFirstTick()
+                                > history.samples().firstKey())
+                .filter(stream -> label.membershipVersion()
+                        < plan.scans().stream()
+                                .mapToLong(scan -> scan.table().equals(entry.table())
+                                        ? stream.membershipVersion()
+                                        : catalog.get(TableEntry.KIND, scan.table())
+                                                .membershipVersion())
+                                .sum())
+                .map(TableEntry.Stream::site)
+                .distinct()
+                .toList();
     }
 }

@@ -184,6 +184,7 @@ class InvariantTest {
                         Set.of(),
                         healthy.catalog(),
                         Set.of(),
+                        Set.of(),
                         true));
         assertViolation("Isolation", "reads nothing from a failed part");
     }
@@ -248,6 +249,7 @@ class InvariantTest {
                         Set.of(),
                         healthy.catalog(),
                         Set.of("r2-n1"),
+                        Set.of(),
                         false));
         assertThat(Invariant.checkAll(history))
                 .noneMatch(violation -> violation.invariant().equals("Progress"));

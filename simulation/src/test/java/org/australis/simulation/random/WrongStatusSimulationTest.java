@@ -69,13 +69,23 @@ class WrongStatusSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N992", withExceptions = AssertionError.class)
-    void queryWithoutReachableInputDoesNotStayTentative() {
+    void inputOnASlowLinkPostponesAStall() {
         verifySeed(102002825, Severity.WRONG_STATUS);
     }
 
     @Test
-    @ExpectedToFail(value = "N3212", withExceptions = AssertionError.class)
+    void inputThatAPausedMemberReportsAgainEndsNoStall() {
+        verifySeed(102004540, Severity.WRONG_STATUS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N992", withExceptions = AssertionError.class)
+    void queryWithoutReachableInputDoesNotStayTentative() {
+        verifySeed(102004981, Severity.WRONG_STATUS);
+    }
+
+    /** A replica returns without knowing a site whose start the other one's stable output has passed. */
+    @Test
     void tentativeVersionIsTheResultThatItsLabelNames() {
         verifySeed(102002591, Severity.WRONG_STATUS);
     }
