@@ -447,7 +447,7 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
 
     @Override
     public void onLiveSpan(long from, long to, long originNanos) {
-        union.onLiveSpan(StreamSets.EMPTY, from, to, originNanos);
+        union.addProducerSpan(from, to, originNanos);
     }
 
     /** If each stage waited for its next poll, the subscriber of a long chain would time out before the announcement arrives. */

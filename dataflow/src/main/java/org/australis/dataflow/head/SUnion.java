@@ -27,6 +27,9 @@ final class SUnion implements LaneInput, ScanReader.Listener {
     private ScanInputs inputs;
     private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
 
+    /** The newest origin of the producers' spans and of the readers that {@link #inputs} has replaced. */
+    private long otherOriginNanos = OriginTimeline.NO_ORIGIN;
+
     SUnion(
             InputProvider provider,
             DeployedQuery query,
@@ -43,8 +46,14 @@ final class SUnion implements LaneInput, ScanReader.Listener {
         inputs = new ScanInputs(provider, query, scansByPort, this);
     }
 
+    /** Returns when the newest live input was sent. A reported origin can be later, which only postpones a deadline. */
     long getNewestOriginNanos() {
-        return newestOriginNanos;
+        return Math.min(newestOriginNanos, Math.max(otherOriginNanos, inputs.findNewestOriginNanos()));
+    }
+
+    void addProducerSpan(long from, long to, long originNanos) {
+        otherOriginNanos = Math.max(otherOriginNanos, originNanos);
+        onLiveSpan(StreamSets.EMPTY, from, to, originNanos);
     }
 
     ScanInputs getInputs() {
@@ -90,6 +99,7 @@ final class SUnion implements LaneInput, ScanReader.Listener {
             return false;
         }
         newInputs.limitHistory(inputs.getHistoryStarts());
+        otherOriginNanos = getNewestOriginNanos();
         inputs.close();
         inputs = newInputs;
         UnaryOperator<BitSet> mapping = indexes -> newInputs.getIndex().convertFromPrevious(previousIndex, indexes);

@@ -181,6 +181,15 @@ final class ScanInputs {
         return startsBySite;
     }
 
+    /** See {@link ScanReader#findNewestOriginNanos}. */
+    long findNewestOriginNanos() {
+        long originNanos = Long.MIN_VALUE;
+        for (int port = versionPorts.nextClearBit(0); port < readers.size(); port = versionPorts.nextClearBit(port + 1)) {
+            originNanos = Math.max(originNanos, readers.get(port).findNewestOriginNanos());
+        }
+        return originNanos;
+    }
+
     /** Returns the streams that are not committed up to {@code time}. */
     BitSet findUncommittedStreams(long time) {
         BitSet uncommitted = StreamSets.EMPTY;

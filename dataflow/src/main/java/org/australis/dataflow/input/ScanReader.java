@@ -22,7 +22,7 @@ public interface ScanReader {
          * A span that starts a deadline has become buffered or fetchable. Each stream and instant is reported once, and a new
          * listener first gets the spans that were sent in the last 5 s. Backlog, abandoned spans and closed spans are not reported.
          *
-         * @param originNanos when the source first sent the span, on the local monotonic clock
+         * @param originNanos when the source first sent the span, on the local monotonic clock. It is later if an outage postpones the deadline.
          */
         void onLiveSpan(BitSet streams, long from, long to, long originNanos);
 
@@ -52,6 +52,9 @@ public interface ScanReader {
 
     /** Returns the scan's streams of later membership versions, as far as the members' catalogs list them. */
     List<TableEntry.Stream> listUnreadStreams();
+
+    /** Returns when a source sent the newest live span, whatever its deadline, or {@code Long.MIN_VALUE}. */
+    long findNewestOriginNanos();
 
     /** Returns the streams that no member is known to have committed up to {@code time}. */
     BitSet findUncommittedStreams(long time);

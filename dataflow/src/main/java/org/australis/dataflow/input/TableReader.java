@@ -70,6 +70,15 @@ final class TableReader implements ScanReader {
     }
 
     @Override
+    public long findNewestOriginNanos() {
+        long originNanos = Long.MIN_VALUE;
+        for (PartitionReader partition : partitions) {
+            originNanos = Math.max(originNanos, partition.getNewestOriginNanos());
+        }
+        return originNanos;
+    }
+
+    @Override
     public BitSet getStreams() {
         return group.getStreams();
     }

@@ -41,6 +41,7 @@ final class InMemoryScanReader implements ScanReader {
     private final StreamSpans received = new StreamSpans();
     private final List<StreamRow> rows = new ArrayList<>();
     private Listener listener;
+    private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
     private Runnable decodeListener = () -> {};
     private InputSession session = new InputSession();
     private long committedFrontier = Timestamps.BEGINNING;
@@ -73,6 +74,7 @@ final class InMemoryScanReader implements ScanReader {
         received.addSpan(segmentStreams, span.from(), span.to());
         IntStream.range(0, rowCount).forEach(index -> rows.add(new StreamRow(stream, span.from() + index)));
         if (originNanos != OriginTimeline.NO_ORIGIN) {
+            newestOriginNanos = Math.max(newestOriginNanos, originNanos);
             listener.onLiveSpan(segmentStreams, span.from(), span.to(), originNanos);
         }
         listener.onChange();
@@ -87,6 +89,11 @@ final class InMemoryScanReader implements ScanReader {
     void replaceSession() {
         session.isClosed = true;
         session = new InputSession();
+    }
+
+    @Override
+    public long findNewestOriginNanos() {
+        return newestOriginNanos;
     }
 
     @Override

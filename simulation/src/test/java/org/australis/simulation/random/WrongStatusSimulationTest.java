@@ -7,7 +7,6 @@ import org.australis.simulation.invariant.Violation.Severity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds of the soak that have shown bugs in the status. */
 class WrongStatusSimulationTest {
@@ -79,8 +78,7 @@ class WrongStatusSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N992", withExceptions = AssertionError.class)
-    void queryWithoutReachableInputDoesNotStayTentative() {
+    void deadlineThatAnOutageHasPostponedDoesNotPostponeAStall() {
         verifySeed(102004981, Severity.WRONG_STATUS);
     }
 
