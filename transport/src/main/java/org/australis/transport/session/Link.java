@@ -623,10 +623,14 @@ final class Link {
         return null;
     }
 
-    /** Backlog is loaded in order to be sent, so its sessions hold one large message at a time. Clients take turns while the node holds many. */
+    /**
+     * Backlog is loaded in order to be sent, so its sessions hold one large message at a time. While the node holds many, clients take turns,
+     * and so do the input sessions of a link, each of which has its own encoding of a segment.
+     */
     private boolean isBehindQueuedMessage(MultiplexedSession session) {
         return trafficClass == TrafficClass.BULK
                 ? !queues.isEmpty() || (dialer == null && principal.role() != Role.NODE && queues.isNodeOverQuota())
-                : queues.hasMessages(session.getId());
+                : queues.hasMessages(session.getId())
+                        || (session.getService() == Service.INPUT && !queues.isEmpty() && queues.isNodeOverQuota());
     }
 }

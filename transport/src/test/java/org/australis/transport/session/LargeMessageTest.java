@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.transport.session.RecordingHandler.sendBytes;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.australis.core.io.Capacities;
+import org.australis.core.io.HeapBudget;
+import org.australis.core.wire.WireReader;
 import org.australis.protocol.security.BearerToken;
 import org.australis.transport.Endpoint;
 import org.australis.transport.Endpoints;
@@ -86,6 +89,50 @@ class LargeMessageTest {
         network.world.runUntil(() -> !nodeEvents.messages.isEmpty() || clientEvents.closeCount > 0, 10 * SECOND);
 
         assertThat(nodeEvents.messages.size()).isEqualTo(1 - excessByteCount);
+    }
+
+    /** Each session has its own encoding of a segment, so one message for each would exceed the heaps of both nodes. */
+    @Test
+    void inputSessionsTakeTurnsWhileTheQueuedMessagesExceedTheQuota() {
+        Capacities defaults = Capacities.DEFAULT;
+        network.world.setCapacities(new Capacities(
+                defaults.stepRowCount(),
+                defaults.creditBytes(),
+                defaults.blockBytes(),
+                defaults.chunkBytes(),
+                defaults.spoolQuotaBytes(),
+                64 << 20));
+        Endpoint member = network.startNode("c");
+        byte[] segment = new byte[6 << 20];
+        List<Session> pendingSessions = new ArrayList<>();
+        SessionHandler sender = new SessionHandler() {
+            @Override
+            public void onMessage(Session session, WireReader message) {}
+
+            @Override
+            public void onWritable(Session session) {
+                if (session.isWritable() && pendingSessions.remove(session)) {
+                    sendBytes(session, segment);
+                }
+            }
+        };
+        member.messenger().listen(Service.INPUT, session -> {
+            pendingSessions.add(session);
+            return sender;
+        });
+        for (int index = 0; index < 10; index++) {
+            client.messenger().connect("c", Service.INPUT, TrafficClass.LIVE, clientEvents);
+        }
+        network.world.runFor(SECOND);
+        HeapBudget.Account account = member.heap().openAccount(HeapBudget.Holder.MESSAGES);
+
+        List.copyOf(pendingSessions).forEach(sender::onWritable);
+        network.world.runUntil(
+                () -> {
+                    assertThat(account.getHolderBytes()).isLessThanOrEqualTo((64 << 20) / 8 + 2L * segment.length);
+                    return clientEvents.messages.size() == 10;
+                },
+                30 * SECOND);
     }
 
     private Session openSession() {
