@@ -411,9 +411,11 @@ final class LaneDriver implements StepExecutor.Listener {
     /** Returns the origin of {@code bucket}, if the earlier output of all lanes ends at {@code liveFrontier}. */
     long findOrigin(Bucket bucket, long liveFrontier) {
         long resultTime = policy.findFirstResultTime(bucket.from(), bucket.to());
-        return Math.min(union.getNewestOriginNanos(), bucket.from() >= liveFrontier
-                ? union.getTimeline().findOrigin(resultTime)
-                : union.getDeadlines().findLastOrigin(resultTime));
+        return Math.min(
+                union.getNewestOriginNanos(),
+                bucket.from() >= liveFrontier
+                        ? union.getTimeline().findOrigin(resultTime)
+                        : union.getDeadlines().findLastOrigin(resultTime));
     }
 
     private void publishOutput(LaneState state, EncodedBucket bucket, ErrorCounts errors) {

@@ -184,7 +184,9 @@ final class ScanInputs {
     /** See {@link ScanReader#findNewestOriginNanos}. */
     long findNewestOriginNanos() {
         long originNanos = Long.MIN_VALUE;
-        for (int port = versionPorts.nextClearBit(0); port < readers.size(); port = versionPorts.nextClearBit(port + 1)) {
+        for (int port = versionPorts.nextClearBit(0);
+                port < readers.size();
+                port = versionPorts.nextClearBit(port + 1)) {
             originNanos = Math.max(originNanos, readers.get(port).findNewestOriginNanos());
         }
         return originNanos;
