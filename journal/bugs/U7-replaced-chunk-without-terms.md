@@ -1,6 +1,6 @@
 # U7: A whole chunk of replaced entries from 8c515bd9 or earlier is not always detected
 
-Status: open, narrowed. No fix is possible if no holder that answers has the committed entries; a tester, a model, has checked that proof. Otherwise it is fixed, but for the limit of the span rule below.
+Status: open, narrowed. No fix is possible if no holder that answers has the committed entries; a tester, a model, has checked that proof. Otherwise it is fixed.
 
 Known from the journal, and reproduced on a log. It takes a file-by-file copy of a node of such a release, made across a failover that replaced more than a chunk of uncommitted entries.
 
@@ -14,7 +14,7 @@ A chunk that fails one of these checks is taken out of use, and the copy is unre
 |---|---|
 | It continues a chunk that contradicts the checkpoint's terms. | `ChunkDirectory` |
 | The checkpoint lacks one of its segments, or one overlaps another chunk, also after the checkpoint. | `ReplacedChunks` |
-| Another holder has other entries at its indexes. A holder that has passed its own check wins. An unchecked one wins only if each of its differing chunks has the other's spans and more, since the second check leaves the replaced entries only spans of the true ones. | `RestoredLogCheck` |
+| Another holder has other entries at its indexes. A holder that has passed its own check wins. An unchecked one wins only if each of its differing chunks has the other's spans and more, since the second check leaves the replaced entries only spans of the true ones. Both logs must be whole. | `RestoredLogCheck` |
 | Unchecked holders differ in another way. The entries are *disputed*: every holder takes them out, from the first to the last differing one of a chunk, and keeps the others. The name of the former file has their indexes, which tells a holder that compares later. | `RestoredLogCheck` |
 | No checked holder has it, and no entry covers a span that must have one. Without a trimmed entry, that is each committed span between a stream's first and last row; otherwise the times of those two rows. Nothing tells which chunk is wrong, so all unconfirmed ones are taken out. | `UnprovenChunks` |
 
@@ -38,8 +38,15 @@ in A, a trimmed segment without rows has covered that span, and backlog has foll
 **A true copy that returns after `FORCE RECOVERY`.** The operator has declared the other copy complete, which is then history B: it had to serve the chunk, and stable output may have been computed from it.
 That is never retracted, so the returning copy loses, and logs an error.
 
-**Limit of the span rule.** A replaced chunk can have more spans than the true one if those are in entries that its holder has trimmed or lost. It then wins. The failover must have moved them over a chunk boundary and kept all other spans.
-That case has no test. Treating it as disputed would give an error, but need an operator for copies that are repaired today; that was not tried.
+## The span rule in a trimmed log
+
+A replaced chunk could have more spans than the true one, if the committed entries of those spans were trimmed or lost on either holder. Nothing then contradicted it, and it won.
+The rule now applies only to entries up to the winner's checkpoint, and only if both holders have every entry up to there. Otherwise the entries are disputed.
+**Cost:** restored copies with a trimmed log that differ now always need an operator, and get a gap, also where the rule had chosen the right one.
+
+Its test showed a further defect. The gap of disputed entries ended at the last row of the holder's own version. A holder of the replaced version therefore served the later times of the committed one as empty, without an error.
+The gap now ends after the rows of every version that was compared. If it ends a chunk, the next chunk states its end, which is true unless that chunk has replaced entries too, and those equal the committed ones.
+The tests are `chunkWithMoreSpansDoesNotWinIfAHolderLacksItsPredecessor` and `onlyTheEntryOnWhichRestoredMembersDisagreeIsAnError`.
 
 ## Two defects of the first fix
 
