@@ -427,3 +427,11 @@ The fixer, a model, found these by reading. None had failed.
 | `AgentRestartTest.theUncomparedRowsOfAKilledRunGoToTheRejectedFile` requires the commit only with `--resume`, and otherwise a conflict | It required the commit that N3161 is about. The checks of the file are the same. | Not reviewed |
 | `PausedAgentTest.theClockWaitsForABacklogThatBeginsWithEmptyBatches` is a normal test, with 10 empty batches and a pause of 8 s | 50 batches outlast the documented wait of four times the pause | Not reviewed |
 | `ContinuityTest.anOlderRowOfAnotherStreamEndsTheGap`, an expected failure, is replaced by tests of the covered spans | It required that the row bound all unread rows, which would bring back N3221 | Not reviewed |
+
+## Unknown sites, slow links and the drain
+
+| Change | Reason | Review |
+|---|---|---|
+| `ExactLabels` also accepts the exact result without the sites that a version declares as unknown, and `TentativeRows` does not require their rows | They ignored `unknown_sites` ([N3212](bugs/N3212-tentative-result-differs-from-its-label.md)). The site must have been added during the run, and be newer than the label's membership version. | Not reviewed |
+| `Stall` counts a source's input as arriving until the delay of its slow link has passed | It required `stalled` 1.2 s after new input had reached the nodes ([N992](bugs/N992-wrong-state-in-overlapping-faults.md)). No bound changed. | Not reviewed |
+| The planted bug `dropped-query-not-drained` runs a new case of `DroppedRecordTest`, with a retention of 5 s | Without a drain, the record is recomputed while its input is retained, so the former case passed. That case stays. | Not reviewed |
