@@ -9,4 +9,5 @@ Status: fixed for pushed rows
 - **Cost.** In that state, input with small rows waits for the large messages of its link.
 - **Rejected, from reading.** Announcing a large segment without rows. Each session would fetch it, and the member reads the answers at the same time.
 - **Limit, from reading.** A fetch checks for credit before it reads, so fetches that begin together can still exceed the quota.
-- **Test.** `LargeMessageTest.inputSessionsTakeTurnsWhileTheQueuedMessagesExceedTheQuota`. The tester's case ended no node in 2 of 2 runs, and one without the fix.
+- **Test.** `LargeMessageTest.inputSessionsTakeTurnsWhileTheQueuedMessagesExceedTheQuota`. The tester's case ended no node in 3 of 3 runs, and one without the fix.
+  Its variant with faults, which had ended nodes in 2 of 2 runs, ended none in one run.
