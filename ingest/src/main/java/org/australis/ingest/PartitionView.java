@@ -130,6 +130,7 @@ public interface PartitionView {
     /**
      * Returns a time in {@code (from, limit]} up to which there are about {@code maxRowCount} rows or fewer. It prefers
      * segment edges, and returns the same values to readers that start at different times, so that they share reads.
+     * Within a segment that stays encoded, a step has up to 8 times as many rows if they are narrow.
      */
     long findStepEnd(long from, long limit, int maxRowCount);
 

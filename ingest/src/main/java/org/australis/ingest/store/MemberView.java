@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.BatchRanges;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Futures;
@@ -130,9 +132,27 @@ public final class MemberView implements PartitionView {
         return end;
     }
 
-    /** Takes fewer rows if they are wide, so that the memory of a step is bounded too. */
+    /** Each step reads and checks its segments whole, so one within a large segment takes as many rows as fit its bytes. */
     private long computeStepEnd(long from, long limit, int maxRowCount) {
         long maxBytes = (long) maxRowCount * STEP_BYTES_PER_ROW;
+        long end = findFittingEnd(from, limit, maxRowCount, maxBytes);
+        return end < limit && hasLargeSegment(from, end)
+                ? findFittingEnd(from, limit, Math.clamp(maxBytes / (2 * Long.BYTES), 1, Integer.MAX_VALUE), maxBytes)
+                : end;
+    }
+
+    private boolean hasLargeSegment(long from, long to) {
+        EntryLog log = store.getLog();
+        IntSummaryStatistics rowCounts = new IntSummaryStatistics();
+        log.visitSegments(log.getContiguousStart(), from, to, (_, segment) -> {
+            rowCounts.accept(segment.rowCount());
+            return true;
+        });
+        return rowCounts.getMax() * (getTable().schema().size() + 1L) > BatchRanges.MAX_DECODED_VALUE_COUNT;
+    }
+
+    /** Takes fewer rows if they are wide, so that the memory of a step is bounded too. */
+    private long findFittingEnd(long from, long limit, int maxRowCount, long maxBytes) {
         for (int rowCount = maxRowCount; ; ) {
             long end = store.findStepEnd(from, limit, rowCount);
             long fittingRowCount = Math.max(1, maxBytes / estimateRowBytes(from, end));

@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
+import org.australis.core.batch.Column;
 import org.australis.core.io.Capacities;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
@@ -37,6 +39,30 @@ class WideRowStepTest {
     @CsvSource({"1, 40000, 500", "999, 0, 3000"})
     void stepOfWideRowsHasABoundedSize(int textColumnCount, int textLength, int rowCount) {
         checkSteps(textColumnCount, textLength, rowCount, false);
+    }
+
+    /** Each step reads the whole segment. */
+    @Test
+    void largeSegmentIsReadInFewStepsOfABoundedSize() {
+        int rowCount = 1 << 20;
+        Schema schema = new Schema(List.of(new Field("ts", DataType.TIMESTAMP), new Field("id", DataType.BIGINT)));
+        PartitionStore store = createStore(new SimulatedWorld(1), schema, 1);
+        long[] times = LongStream.range(0, rowCount).toArray();
+        Batch rows = new Batch(
+                rowCount, times, new Column[] {new Column.Longs(times, null), Column.Longs.repeatValue(1, rowCount)});
+        LogEntry.Segment segment = LogEntry.Segment.describe(BitSet.valueOf(new long[] {1}), 0, rowCount, rows);
+        store.append(SegmentRows.encode(segment, rows).encoded(), null, PartitionView.NO_ORIGIN);
+        store.commit(store.getLog().getLastIndex());
+
+        List<Integer> rowCounts = new ArrayList<>();
+        for (long from = 0, to; from < rowCount; from = to) {
+            to = store.getView().findStepEnd(from, rowCount, Capacities.DEFAULT.stepRowCount());
+            Batch stepRows = ViewReads.readRows(store.getView(), from, to);
+            assertThat(stepRows.estimateBytes()).isLessThan(5 << 20);
+            rowCounts.add(stepRows.rowCount());
+        }
+
+        assertThat(rowCounts).hasSize(8).containsOnly(rowCount / 8);
     }
 
     @Test
