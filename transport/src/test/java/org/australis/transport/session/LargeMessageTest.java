@@ -17,6 +17,7 @@ import org.australis.transport.Endpoints;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeMessageTest {
     private final TestNetwork network = new TestNetwork();
@@ -94,6 +95,17 @@ class LargeMessageTest {
     /** Each session has its own encoding of a segment, so one message for each would exceed the heaps of both nodes. */
     @Test
     void inputSessionsTakeTurnsWhileTheQueuedMessagesExceedTheQuota() {
+        assertQueuedBytesStayNearTheQuota(Service.INPUT);
+    }
+
+    /** Each query has its own session between two stages. */
+    @Test
+    @ExpectedToFail(value = "N3401", withExceptions = AssertionError.class)
+    void feedSessionsDoNotEachQueueALargeMessage() {
+        assertQueuedBytesStayNearTheQuota(Service.FEED);
+    }
+
+    private void assertQueuedBytesStayNearTheQuota(Service service) {
         Capacities defaults = Capacities.DEFAULT;
         network.world.setCapacities(new Capacities(
                 defaults.stepRowCount(),
@@ -116,12 +128,12 @@ class LargeMessageTest {
                 }
             }
         };
-        member.messenger().listen(Service.INPUT, session -> {
+        member.messenger().listen(service, session -> {
             pendingSessions.add(session);
             return sender;
         });
         for (int index = 0; index < 10; index++) {
-            client.messenger().connect("c", Service.INPUT, TrafficClass.LIVE, clientEvents);
+            client.messenger().connect("c", service, TrafficClass.LIVE, clientEvents);
         }
         network.world.runFor(SECOND);
         HeapBudget.Account account = member.heap().openAccount(HeapBudget.Holder.MESSAGES);
