@@ -229,6 +229,20 @@ class AgentRestartTest extends SingleNodeFixture {
                 .containsPattern("\"n\": ?11");
     }
 
+    @Test
+    void aRecoveredRowOfAnAbandonedSpanIsStoredOnceIfTheInputRepeatsIt() throws Exception {
+        createTable("restored_once", 1);
+        runCommand("ingest", "restored_once", writeFile("1,1,10")).assertSuccess();
+        runCommand("ingest", "restored_once", writeFile("5,1,50"), "--on-gap=abandon")
+                .assertSuccess();
+        runWithInput(formatRows("3,1,30"), "ingest", "restored_once", "--marker=#end")
+                .assertFailure("within a block");
+        runCommand("ingest", "restored_once", writeFile("3,1,30")).assertSuccess();
+        assertThat(directory.resolve("spool/restored_once.abandoned.jsonl"))
+                .content()
+                .hasLineCount(1);
+    }
+
     /** Returns a file whose first row differs from the record, and whose killed follower has not seen a marker. */
     private static Path interruptComparison(String table) throws Exception {
         createTable(table, 1);

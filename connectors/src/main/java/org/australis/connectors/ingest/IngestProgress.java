@@ -119,6 +119,14 @@ final class IngestProgress implements AutoCloseable {
         }
     }
 
+    /** Like {@link #storeRecoveredRows}, for an abandoned span. */
+    void storeRecoveredAbandonedRows(Batch rows, long spanEnd) {
+        if (!rows.isEmpty()) {
+            abandonedRows.extendOverlap(spanEnd);
+            retryWrite(() -> abandonedRows.appendRows(rows, ABANDONMENT_CAUSE, recoveryOrigin));
+        }
+    }
+
     /** With a spool, it repeats {@code write} until it succeeds, since an exit would interrupt a pipe or a socket. */
     void retryWrite(Runnable write) {
         for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {

@@ -232,7 +232,13 @@ final class SpoolRecovery implements AutoCloseable {
                 rows = rows.slice(Timestamps.BEGINNING, point.recoveredFrom());
             }
             for (Span span : point.abandonedSpans().toList()) {
-                progress.storeAbandonedRows(rows.slice(span.from(), span.to()));
+                Batch abandonedRows = rows.slice(span.from(), span.to());
+                // An input does not repeat its own rows, so an equal one that follows is another row.
+                if (ownSpools.contains(spool)) {
+                    progress.storeAbandonedRows(abandonedRows);
+                } else {
+                    progress.storeRecoveredAbandonedRows(abandonedRows, span.to());
+                }
             }
             for (Span span : point.abandonedSpans().findGaps(Timestamps.BEGINNING, point.boundary())) {
                 progress.storeRecoveredRows(rows.slice(span.from(), span.to()), span.to());
