@@ -222,7 +222,7 @@ class HeapAccountingTest {
     private static long countStableLabels(InputStream body) throws IOException {
         return new String(body.readAllBytes(), StandardCharsets.UTF_8)
                 .lines()
-                .filter(line -> line.startsWith("{\"type\":\"stable\""))
+                .filter(line -> line.stripLeading().startsWith("{\"type\":\"stable\""))
                 .mapToLong(line -> line.split("\"label\":", -1).length - 1)
                 .sum();
     }

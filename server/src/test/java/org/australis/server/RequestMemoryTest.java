@@ -104,7 +104,7 @@ class RequestMemoryTest {
         assertThat(responses)
                 .allSatisfy(response -> assertThat(
                                 Files.readAllLines(response.join().body()).stream()
-                                        .filter(line -> line.startsWith("{\"type\":\"stable\""))
+                                        .filter(line -> line.stripLeading().startsWith("{\"type\":\"stable\""))
                                         .mapToLong(line -> Pattern.compile("\"label\":")
                                                 .matcher(line)
                                                 .results()
@@ -175,7 +175,7 @@ class RequestMemoryTest {
 
     private static long countStableLabels(String events) {
         return events.lines()
-                .filter(line -> line.startsWith("{\"type\":\"stable\""))
+                .filter(line -> line.stripLeading().startsWith("{\"type\":\"stable\""))
                 .mapToLong(line ->
                         Pattern.compile("\"label\":").matcher(line).results().count())
                 .sum();
