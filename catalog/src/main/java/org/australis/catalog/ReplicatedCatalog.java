@@ -74,7 +74,7 @@ public final class ReplicatedCatalog implements Catalog {
         restoreGuard = new RestoreGuard(endpoint.environment(), copy);
         this.publisher = new CatalogPublisher(copy::getCatalogId);
         this.watches = new WatchSelector(endpoint.messenger(), copy, this::publishCopy);
-        endpoint.authenticator().setCatalogOrigin(OriginEntry.findOrigin(copy.getReceivedState()));
+        publishOrigin();
     }
 
     /** Starts watching. {@code votersByDistance} lists the voters from nearest to farthest. */
@@ -110,7 +110,7 @@ public final class ReplicatedCatalog implements Catalog {
     @Override
     public String describeRestoreHold() {
         if (copy.belongsToAnotherCatalog()) {
-            return "node " + endpoint.name() + " accepts no input and only admin.token, since " + getDivergence();
+            return "node " + endpoint.name() + " serves no clients, since " + getDivergence();
         }
         return restoreGuard.isWaiting()
                 ? "node " + endpoint.name()
@@ -369,8 +369,13 @@ public final class ReplicatedCatalog implements Catalog {
         completeWaiters(versionWaiters, snapshot);
     }
 
+    private void publishOrigin() {
+        endpoint.authenticator()
+                .setCatalogOrigin(OriginEntry.findOrigin(copy.getReceivedState()), copy.belongsToAnotherCatalog());
+    }
+
     private void notifyReceiptListeners() {
-        endpoint.authenticator().setCatalogOrigin(OriginEntry.findOrigin(getReceivedState()));
+        publishOrigin();
         receiptListeners.forEach(listener -> listener.accept(getReceivedState()));
         completeWaiters(receiptWaiters, getReceivedState());
     }

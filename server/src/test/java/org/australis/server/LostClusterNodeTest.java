@@ -84,10 +84,11 @@ class LostClusterNodeTest {
                 callNode("n0", "n0", AdminMethods.GET_STATUS, new AdminMethods.NameRequest("")).join().nodes().stream()
                         .anyMatch(node -> node.name().equals("n2")
                                 && node.catalogProblem().contains("has diverged")));
-        assertThat(callNode("n2", "n2", AdminMethods.GET_STATUS, new AdminMethods.NameRequest(""))
-                        .join()
-                        .restoreHold())
-                .contains("accepts no input", "has diverged");
+        // The node's own sessions are accepted as a client's are.
+        TestCluster.waitUntil(() -> callNode("n2", "n2", AdminMethods.PING, new AdminMethods.Ping())
+                .handle((_, error) -> String.valueOf(error).contains("do not follow the same catalog"))
+                .join());
+        assertThat(waitForSessionEnd("n2", "n2", Service.FEED)).succeedsWithin(Duration.ofSeconds(30));
     }
 
     @Test

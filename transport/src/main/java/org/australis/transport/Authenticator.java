@@ -37,6 +37,7 @@ public final class Authenticator {
     private volatile Set<String> removedNodes = Set.of();
     private volatile boolean ownNodeRemoved;
     private volatile long catalogOrigin;
+    private volatile boolean isCatalogSuperseded;
 
     /**
      * Accepts no client before {@link #setTokens}, since any token may have been revoked.
@@ -115,15 +116,21 @@ public final class Authenticator {
         return catalogOrigin;
     }
 
+    /** Returns whether the cluster's leader is known to have another catalog than this node. */
+    public boolean isCatalogSuperseded() {
+        return isCatalogSuperseded;
+    }
+
     /** Call it on the event loop. */
-    public void setCatalogOrigin(long origin) {
-        if (catalogOrigin != origin) {
+    public void setCatalogOrigin(long origin, boolean isSuperseded) {
+        if (catalogOrigin != origin || isCatalogSuperseded != isSuperseded) {
             catalogOrigin = origin;
+            isCatalogSuperseded = isSuperseded;
             originListeners.forEach(Runnable::run);
         }
     }
 
-    /** Calls {@code listener} on the event loop after {@link #getCatalogOrigin} has changed. */
+    /** Calls {@code listener} on the event loop after {@link #getCatalogOrigin} or {@link #isCatalogSuperseded} has changed. */
     public void addOriginListener(Runnable listener) {
         originListeners.add(listener);
     }

@@ -127,8 +127,7 @@ final class RpcServer {
             if (caller.isForeign() && registration.method().permission() != Permission.ANY_NODE) {
                 throw new AustralisException(
                         AustralisException.Code.UNAVAILABLE,
-                        "node " + caller.principal().name()
-                                + " and the node that it has called do not follow the same catalog");
+                        "the node and its caller do not follow the same catalog; erase the nodes that a restore has missed");
             }
             return registration.handler().apply(caller, body);
         } catch (RuntimeException exception) {

@@ -23,8 +23,8 @@ public interface Session {
     Principal getPrincipal();
 
     /**
-     * Returns whether the session was accepted from a node whose catalog has another origin. Its epochs, rows and checkpoints belong to
-     * another history, so it may only read the catalog and reports.
+     * Returns whether the session was accepted from a node whose catalog has another origin, or by one whose catalog is superseded. The epochs, rows and
+     * checkpoints of the two ends belong to different histories, so the peer may only read the catalog and reports.
      */
     boolean isForeign();
 

@@ -103,7 +103,7 @@ public final class SessionMessenger implements Messenger {
     public void acceptConnections() {
         peerKind = Handshake.PeerKind.NODE;
         authenticator.addRevocationListener(this::closeRevokedLinks);
-        authenticator.addOriginListener(this::closeNodeLinks);
+        authenticator.addOriginListener(this::closeLinks);
         environment.transport().listen(this::acceptConnection);
         listen(Service.RELAY, session -> new TunnelForwarder(name, environment.transport(), config));
     }
@@ -312,7 +312,9 @@ public final class SessionMessenger implements Messenger {
     }
 
     void addAcceptedLink(Link link, Handshake handshake) {
-        if (!handshake.peerKind().isClient() && handshake.catalogOrigin() != authenticator.getCatalogOrigin()) {
+        if (authenticator.isCatalogSuperseded()
+                || (!handshake.peerKind().isClient()
+                        && handshake.catalogOrigin() != authenticator.getCatalogOrigin())) {
             foreignLinks.add(link);
         }
         addLink(link);
@@ -397,12 +399,8 @@ public final class SessionMessenger implements Messenger {
     }
 
     /** Origins are compared only at the handshake. */
-    private void closeNodeLinks() {
-        for (Link link : listLinks()) {
-            if (isNode(link.getPeerName())) {
-                link.close("this node has received a restored catalog");
-            }
-        }
+    private void closeLinks() {
+        listLinks().forEach(link -> link.close("this node has learned of a restored catalog"));
     }
 
     private void flushLinks() {
