@@ -403,6 +403,7 @@ Five testers, all models, compared the changed tests of fixes that they had not 
 |---|---|---|
 | `CommandProcess.sendSignal` waits until a STOP or KILL has taken effect | The agent could run on while a test changed its files | Not reviewed |
 | The expected failure of N3227 has 50 empty batches instead of 15 | Stalls of the agent could make it pass | Not reviewed |
+| `AgentHandoverTest.theFirstRowsWaitUntilTheSpoolIsWritable` also waits for the spool | Its setup failed if the first report came earlier. No assertion changed. | Not reviewed |
 | `DeclaredStartTest` waits for an acknowledgement too | It read the holes before the commit | Not reviewed |
 | `RotationTest.aFileIsReadAgainAfterAKillAtItsConflict` requires the conflict and exit code 1 | It failed if a report named the boundary of the refused segment | Not reviewed |
 

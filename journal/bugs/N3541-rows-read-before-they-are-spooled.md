@@ -12,7 +12,9 @@ Status: fixed
 ## Races in the tests
 
 - `CommandProcess.sendSignal` returned when `kill` had ended. The threads of the target run on until one of them is scheduled and takes a STOP, so an agent could see a rotation that it was to miss. It now waits until every thread has stopped, or after a KILL until the process has ended.
-- The expected failure of [N3227](N3227-empty-batches-end-the-wait-for-a-backlog.md) had a backlog of 4.5 s against a wait of 2 s, which each stall of the agent prolongs. It now has one of 15 s, and still ends as soon as the clock passes the row.
+- The expected failure of [N3227](N3227-empty-batches-end-the-wait-for-a-backlog.md) had a backlog of 4.5 s against a wait of 2 s, which each stall of the agent prolongs. It got one of 15 s, until the fix of that bug made it a normal test.
 - The report's `boundary` is the last one sent, which may be uncommitted or refused. `DeclaredStartTest` read the holes after it, and `RotationTest.aFileIsReadAgainAfterAKillAtItsConflict` took it for a commit.
+- `AgentHandoverTest.theFirstRowsWaitUntilTheSpoolIsWritable` took the first report for the creation of the spool, which a slow disk can delay beyond it.
 
-**Method.** A preloaded library delayed random calls of `write`, `rename`, `epoll_wait` and `fsync` by up to 0.4 or 1.2 s, in the test's JVM and its processes. That reproduced N3540 and the failure of `RotationTest`. The other races were not seen.
+**Method.** A preloaded library delayed random calls of `write`, `rename`, `epoll_wait` and `fsync` by up to 0.4 or 1.2 s, in the test's JVM and its processes. That reproduced N3540 and the failure of `RotationTest`. A build that reports every millisecond showed that of `AgentHandoverTest`.
+The other races were not seen.

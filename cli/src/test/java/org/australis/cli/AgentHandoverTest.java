@@ -8,14 +8,15 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -246,11 +247,7 @@ class AgentHandoverTest extends SingleNodeFixture {
         Path file = writeFile();
         try (CommandProcess agent = startCommand("ingest", table, file, "--follow")) {
             agent.waitForOutput("rows read 0");
-            Path obstacle;
-            try (DirectoryStream<Path> spools =
-                    Files.newDirectoryStream(directory.resolve("spool").resolve(table))) {
-                obstacle = spools.iterator().next().resolve("streams.v1");
-            }
+            Path obstacle = waitForStreamList(table);
             Files.delete(obstacle);
             Files.createSymbolicLink(obstacle, directory.resolve("absent/file"));
             appendText(file, formatTime(1) + ",1,10\n" + formatTime(3) + ",1,30\n");
@@ -258,6 +255,21 @@ class AgentHandoverTest extends SingleNodeFixture {
             Files.delete(obstacle);
 
             assertThat(readRecordUntil(table, 2)).isEqualTo("1,11,10");
+        }
+    }
+
+    /** The first progress report may precede the creation of the spool. */
+    private static Path waitForStreamList(String table) throws IOException, InterruptedException {
+        Path root = directory.resolve("spool").resolve(table);
+        for (; ; Thread.sleep(20)) {
+            try (Stream<Path> spools = Files.isDirectory(root) ? Files.list(root) : Stream.empty()) {
+                Optional<Path> path = spools.map(spool -> spool.resolve("streams.v1"))
+                        .filter(file -> file.toFile().length() > 0)
+                        .findFirst();
+                if (path.isPresent()) {
+                    return path.get();
+                }
+            }
         }
     }
 
