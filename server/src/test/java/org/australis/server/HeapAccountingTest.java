@@ -103,7 +103,7 @@ class HeapAccountingTest {
                 writeSecond(writer, second);
             }
             waitUntilStable(HEALTHY_SECONDS);
-            assertThat(checkHeap(_ -> true).getBytes(Holder.STABLE_STATE)).isGreaterThan(30 * MEBIBYTE);
+            checkHeap(sample -> sample.getBytes(Holder.STABLE_STATE) > 30 * MEBIBYTE);
 
             try (SelectResult idleResult =
                     client.select("SELECT id, " + LABEL + " AS label FROM events WHERE id < 12000 ORDER BY label")) {
@@ -176,14 +176,14 @@ class HeapAccountingTest {
      * Samples until {@code isReached} and the count is accurate. The copies of a step or a checkpoint are in no count, and end; a leak
      * does not, and fails the test at its timeout.
      */
-    private Sample checkHeap(Predicate<Sample> isReached) throws IOException {
+    private void checkHeap(Predicate<Sample> isReached) throws IOException {
         while (true) {
             Sample sample = takeSample();
             if (isReached.test(sample)
                     && sample.liveBytes() <= sample.countBytes() + MAX_UNCOUNTED_BYTES
                     && sample.liveBytes() >= sample.countBytes() * 3 / 4
                     && sample.liveBytes() <= OLD_GENERATION_BYTES) {
-                return sample;
+                return;
             }
             try {
                 Thread.sleep(500);
