@@ -440,6 +440,6 @@ The fixer, a model, found these by reading. None had failed.
 
 | Change | Reason | Review |
 |---|---|---|
-| `BackupAttemptTest.queryThatHasLostItsStateDoesNotReplaceItsBackup` waits for a checkpoint of every stage, and for every replica's failure | [N3560](bugs/N3560-backup-test-before-the-first-checkpoint.md) | Not reviewed |
+| `BackupAttemptTest.queryThatHasLostItsStateDoesNotReplaceItsBackup` waits for a checkpoint of every stage, and for every replica's failure | [N3560](bugs/N3560-backup-test-before-the-first-checkpoint.md) | As strict, by a tester, a model |
 | `HeapAccountingTest` waits for its 30 MiB of stable state, as for the other holders | [N3563](bugs/N3563-heap-test-reads-an-earlier-count.md) | Not reviewed |
 | `RequestMemoryTest` and `HeapAccountingTest` accept spaces before an event | [N3562](bugs/N3562-tests-miss-an-event-after-a-keepalive.md) | Not reviewed |

@@ -6,6 +6,7 @@ import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +15,9 @@ import org.slf4j.LoggerFactory;
  * update with another history is never applied. If its sender follows a leader, the copy has diverged from the catalog.
  */
 final class CatalogCopy {
+    /** The id of a catalog that has a leader, and a node that has it. */
+    record OtherCatalog(long id, String source) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
     private static final FileFormat FORMAT = FileFormats.CATALOG_COPY;
 
@@ -28,7 +32,7 @@ final class CatalogCopy {
     private boolean compactionRequired;
     private boolean hasFailedWrite;
     private String divergence = "";
-    private boolean hasOtherCatalogId;
+    private @Nullable OtherCatalog otherCatalog;
 
     CatalogCopy(Storage storage, Runnable receiptListener, Runnable changeListener) {
         this.log = new CompactingLog(storage, "catalog/copy", FORMAT);
@@ -70,9 +74,10 @@ final class CatalogCopy {
         return divergence;
     }
 
-    /** Returns whether the leader's catalog has another id, as after a restore that this node has missed. */
-    boolean belongsToAnotherCatalog() {
-        return hasOtherCatalogId;
+    /** Returns the leader's catalog if it has another id than this copy, and otherwise null. */
+    @Nullable
+    OtherCatalog findOtherCatalog() {
+        return otherCatalog;
     }
 
     /** Applies an update from {@code source}, and returns false if it has another history than this copy. */
@@ -86,17 +91,17 @@ final class CatalogCopy {
                         + delta.getToVersion() + " of " + source
                         + "; restore the voters' latest disks, or erase this node's";
                 LOG.error("{}", divergence);
-                hasOtherCatalogId = catalogId != update.catalogId();
-                if (hasOtherCatalogId) {
-                    receiptListener.run();
-                }
+            }
+            if (hasLeader && catalogId != update.catalogId()) {
+                otherCatalog = new OtherCatalog(update.catalogId(), source);
+                receiptListener.run();
             }
             return false;
         }
         if (hasLeader && (delta.isApplicable(version) || delta.getToVersion() == version)) {
             divergence = "";
-            if (hasOtherCatalogId) {
-                hasOtherCatalogId = false;
+            if (otherCatalog != null) {
+                otherCatalog = null;
                 receiptListener.run();
             }
         }

@@ -58,6 +58,7 @@ public final class ReplicatedCatalog implements Catalog {
     private final List<VersionWaiter> versionWaiters = new ArrayList<>();
     private final List<Consumer<CatalogSnapshot>> receiptListeners = new ArrayList<>();
     private final List<VersionWaiter> receiptWaiters = new ArrayList<>();
+    private final RestoreDetector restoreDetector;
     private final WatchSelector watches;
     private final CatalogPublisher publisher;
     private List<String> voters = List.of();
@@ -72,6 +73,7 @@ public final class ReplicatedCatalog implements Catalog {
         this.copy = new CatalogCopy(endpoint.storage(), this::notifyReceiptListeners, this::notifyListeners);
         hasOpenedStoredCopy = copy.getReceivedVersion() > 0;
         restoreGuard = new RestoreGuard(endpoint.environment(), copy);
+        restoreDetector = new RestoreDetector(endpoint, copy, this::notifyReceiptListeners);
         this.publisher = new CatalogPublisher(copy::getCatalogId);
         this.watches = new WatchSelector(endpoint.messenger(), copy, this::publishCopy);
         publishOrigin();
@@ -109,7 +111,7 @@ public final class ReplicatedCatalog implements Catalog {
 
     @Override
     public String describeRestoreHold() {
-        if (copy.belongsToAnotherCatalog()) {
+        if (restoreDetector.hasMissedRestore()) {
             return "node " + endpoint.name() + " serves no clients, since " + getDivergence();
         }
         return restoreGuard.isWaiting()
@@ -371,10 +373,11 @@ public final class ReplicatedCatalog implements Catalog {
 
     private void publishOrigin() {
         endpoint.authenticator()
-                .setCatalogOrigin(OriginEntry.findOrigin(copy.getReceivedState()), copy.belongsToAnotherCatalog());
+                .setCatalogOrigin(OriginEntry.findOrigin(copy.getReceivedState()), restoreDetector.hasMissedRestore());
     }
 
     private void notifyReceiptListeners() {
+        restoreDetector.checkOtherCatalog();
         publishOrigin();
         receiptListeners.forEach(listener -> listener.accept(getReceivedState()));
         completeWaiters(receiptWaiters, getReceivedState());
@@ -391,6 +394,7 @@ public final class ReplicatedCatalog implements Catalog {
 
     private void checkWatches(List<String> votersByDistance) {
         voters = votersByDistance;
+        restoreDetector.checkOtherCatalog();
         watches.updateWatches(
                 WatchSelector.listParents(endpoint.config().listNodeNames(endpoint.region()), endpoint.name()), voters);
     }

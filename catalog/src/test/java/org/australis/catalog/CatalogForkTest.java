@@ -48,6 +48,21 @@ class CatalogForkTest {
     }
 
     @Test
+    void nodeKeepsServingIfTheVotersFoundAnEmptyCatalog() {
+        CatalogCluster cluster = new CatalogCluster(new RingCluster(1, 1, 2, 1)).start();
+        cluster.writeValue(VOTER, "x", 1);
+        cluster.waitUntilAllNodesHave("x", 1);
+        cluster.forgetVersions();
+
+        cluster.world.getProcess(VOTER).eraseDisk();
+        cluster.world.getProcess(VOTER).restart();
+        cluster.world.runFor(10 * SECOND);
+
+        assertThat(cluster.catalogs.get(NODE).getDivergence()).contains("has diverged");
+        assertThat(cluster.catalogs.get(NODE).describeRestoreHold()).isEmpty();
+    }
+
+    @Test
     void forkedCopyThatIsOlderThanTheHashChainIsReplacedWhole() {
         CatalogState base = commitValue(CatalogState.EMPTY, "x", 1);
         CatalogState copy = commitValue(base, "lost", 1);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.placement.NodeProbe;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.ingest.streams.StreamMethods;
@@ -84,6 +85,13 @@ class LostClusterNodeTest {
                 callNode("n0", "n0", AdminMethods.GET_STATUS, new AdminMethods.NameRequest("")).join().nodes().stream()
                         .anyMatch(node -> node.name().equals("n2")
                                 && node.catalogProblem().contains("has diverged")));
+        NodeServer prober = cluster.getNode("n0");
+        TestCluster.waitUntil(() -> prober.getProcess()
+                .submit(() -> new NodeProbe(prober.getEndpoint())
+                        .findFailedNodes(List.of("n2"))
+                        .thenApply(failedNodes -> failedNodes.contains("n2")
+                                && prober.getEndpoint().messenger().isResponsive("n2")))
+                .join());
         // The node's own sessions are accepted as a client's are.
         TestCluster.waitUntil(() -> callNode("n2", "n2", AdminMethods.PING, new AdminMethods.Ping())
                 .handle((_, error) -> String.valueOf(error).contains("do not follow the same catalog"))

@@ -12,6 +12,7 @@ import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.Rpc;
 
 /** Finds out which nodes answer, and which of those can write. */
 public final class NodeProbe {
@@ -88,7 +89,8 @@ public final class NodeProbe {
             if (error == null) {
                 return response.diskFailed() ? Health.UNWRITABLE : Health.WRITABLE;
             }
-            return endpoint.messenger().isResponsive(node) ? Health.WRITABLE : Health.UNREACHABLE;
+            boolean isForeign = String.valueOf(error.getMessage()).contains(Rpc.FOREIGN_CALLER_MESSAGE);
+            return !isForeign && endpoint.messenger().isResponsive(node) ? Health.WRITABLE : Health.UNREACHABLE;
         });
     }
 

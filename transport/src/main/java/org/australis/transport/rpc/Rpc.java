@@ -7,6 +7,10 @@ import org.australis.protocol.RpcMethod;
 
 /** Calls methods of nodes, and serves the local ones. Futures complete on the event loop. */
 public interface Rpc {
+    /** The message of the UNAVAILABLE error that refuses a call on a foreign session. */
+    String FOREIGN_CALLER_MESSAGE =
+            "the node and its caller do not follow the same catalog; erase the nodes that a restore has missed";
+
     /**
      * Sends a request at most once. The future fails with the handler's {@code AustralisException}, or with UNAVAILABLE
      * if no response arrives within the timeout.

@@ -125,9 +125,7 @@ final class RpcServer {
         try {
             caller.principal().requirePermission(registration.method().permission(), methodName);
             if (caller.isForeign() && registration.method().permission() != Permission.ANY_NODE) {
-                throw new AustralisException(
-                        AustralisException.Code.UNAVAILABLE,
-                        "the node and its caller do not follow the same catalog; erase the nodes that a restore has missed");
+                throw new AustralisException(AustralisException.Code.UNAVAILABLE, Rpc.FOREIGN_CALLER_MESSAGE);
             }
             return registration.handler().apply(caller, body);
         } catch (RuntimeException exception) {
