@@ -436,10 +436,11 @@ The fixer, a model, found these by reading. None had failed.
 | `ExactLabels` also accepts the exact result without the sites that a version declares as unknown, and `TentativeRows` does not require their rows | They ignored `unknown_sites` ([N3212](bugs/N3212-tentative-result-differs-from-its-label.md)). The site must have been added during the run, and be newer than the label's membership version. | Not reviewed |
 | `Stall` counts a source's input as arriving until the delay of its slow link has passed | It required `stalled` 1.2 s after new input had reached the nodes ([N992](bugs/N992-wrong-state-in-overlapping-faults.md)). No bound changed. | Not reviewed |
 | The planted bug `dropped-query-not-drained` runs a new case of `DroppedRecordTest`, with a retention of 5 s | Without a drain, the record is recomputed while its input is retained, so the former case passed. That case stays. | Not reviewed |
-## Races in tests of the server
+## Races in tests of real nodes
 
 | Change | Reason | Review |
 |---|---|---|
 | `BackupAttemptTest.queryThatHasLostItsStateDoesNotReplaceItsBackup` waits for a checkpoint of every stage, and for every replica's failure | [N3560](bugs/N3560-backup-test-before-the-first-checkpoint.md) | As strict, by a tester, a model |
+| `ExpensiveQueryTest` accepts a stall that names the ended source, and refuses stable output of the long step | [N3564](bugs/N3564-stall-with-two-causes.md) | Not reviewed |
 | `HeapAccountingTest` waits for its 30 MiB of stable state, as for the other holders | [N3563](bugs/N3563-heap-test-reads-an-earlier-count.md) | Not reviewed |
 | `RequestMemoryTest` and `HeapAccountingTest` accept spaces before an event | [N3562](bugs/N3562-tests-miss-an-event-after-a-keepalive.md) | Not reviewed |

@@ -72,11 +72,18 @@ class ExpensiveQueryTest {
         }
     }
 
+    /** The step is still running and the source has ended, so the status may name either. */
     private static void waitForStall(Subscriber subscriber, String fragmentName) {
-        while (!(subscriber.next() instanceof QueryEvent.Status status
-                && status.state() == FeedState.STALLED
-                && status.missing().getFirst().fragment().equals(fragmentName))) {
-            assertThat(subscriber.hasNext()).isTrue();
+        while (true) {
+            QueryEvent event = subscriber.next();
+            if (event instanceof QueryEvent.Stable stable) {
+                assertThat(stable.to()).isLessThanOrEqualTo(0);
+            } else if (event instanceof QueryEvent.Status status && status.state() == FeedState.STALLED) {
+                assertThat(status.missing())
+                        .anyMatch(input -> input.fragment().equals(fragmentName)
+                                || input.sites().contains("s"));
+                return;
+            }
         }
     }
 
