@@ -393,6 +393,8 @@ Five testers, all models, compared the changed tests of fixes that they had not 
 | The expected failure of N461 also permitted `SPAN_COMPUTATIONS`, which its seed meets | **Tightened.** It permits only the wrong status. |
 | `OutageTrackerTest` expects the end of a suspension at 96 s, not 56 | Exact, but the wait is longer (N3225). That test is not in a release. |
 | `RelaySearchTest` has three expected failures instead of 30 cases | It came with K28's fix, which was undone. The 13 cases that pass without it have no test. |
+| The test of N3300 waits for a permanent gap on both replicas (3d14461f) | As strict. |
+| `TakeoverDetectorTest.theTimeoutExceedsAFormerLimitOfTheBroker` permits 8 attempts instead of 4 | **Weaker.** A later tester found the other changes up to a60d0555 as strict. |
 | `aNewGroupDoesNotWaitForTheAgeOfABoundaryThatFilesHaveSet` permits 120 s | New, and catches only the full wait. |
 
 ## Races in the tests of the agent
@@ -401,15 +403,16 @@ Five testers, all models, compared the changed tests of fixes that they had not 
 
 | Change | Reason | Review |
 |---|---|---|
-| `CommandProcess.sendSignal` waits until a STOP or KILL has taken effect | The agent could run on while a test changed its files | Not reviewed |
-| The expected failure of N3227 has 50 empty batches instead of 15 | Stalls of the agent could make it pass | Not reviewed |
+| `CommandProcess.sendSignal` waits until a STOP or KILL has taken effect | The agent could run on while a test changed its files | As strict, by a tester, a model |
+| The expected failure of N3227 has 50 empty batches instead of 15 | Stalls of the agent could make it pass | Superseded by the normal test below |
 | `AgentHandoverTest.theFirstRowsWaitUntilTheSpoolIsWritable` also waits for the spool | Its setup failed if the first report came earlier. No assertion changed. | Not reviewed |
-| `DeclaredStartTest` waits for an acknowledgement too | It read the holes before the commit | Not reviewed |
-| `RotationTest.aFileIsReadAgainAfterAKillAtItsConflict` requires the conflict and exit code 1 | It failed if a report named the boundary of the refused segment | Not reviewed |
+| `DeclaredStartTest` waits for an acknowledgement too | It read the holes before the commit | As strict, by a tester, a model |
+| `RotationTest.aFileIsReadAgainAfterAKillAtItsConflict` requires the conflict and exit code 1 | It failed if a report named the boundary of the refused segment | The former assertion was wrong, and the exit code is stricter, by a tester, a model |
 
 ## Broker tests that depended on the machine's load
 
-The fixer, a model, found these by reading. None had failed.
+The fixer, a model, found these by reading. None had failed. A tester, a model, found the checks of the data unchanged, and the new class timeouts as strict. Three checks are **weaker**: `KafkaLossTest` no longer bounds its retries,
+the slow transaction no longer bounds its aborts, and the refused timeout is checked at the producers instead of the coordinator.
 
 | Test | Dependence | Replacement |
 |---|---|---|
@@ -425,16 +428,16 @@ The fixer, a model, found these by reading. None had failed.
 
 | Change | Reason | Review |
 |---|---|---|
-| `AgentRestartTest.theUncomparedRowsOfAKilledRunGoToTheRejectedFile` requires the commit only with `--resume`, and otherwise a conflict | It required the commit that N3161 is about. The checks of the file are the same. | Not reviewed |
-| `PausedAgentTest.theClockWaitsForABacklogThatBeginsWithEmptyBatches` is a normal test, with 10 empty batches and a pause of 8 s | 50 batches outlast the documented wait of four times the pause | Not reviewed |
-| `ContinuityTest.anOlderRowOfAnotherStreamEndsTheGap`, an expected failure, is replaced by tests of the covered spans | It required that the row bound all unread rows, which would bring back N3221 | Not reviewed |
+| `AgentRestartTest.theUncomparedRowsOfAKilledRunGoToTheRejectedFile` requires the commit only with `--resume`, and otherwise a conflict | It required the commit that N3161 is about. The checks of the file are the same. | The former test required the bug; the checks of the file are unchanged, by a tester, a model |
+| `PausedAgentTest.theClockWaitsForABacklogThatBeginsWithEmptyBatches` is a normal test, with 10 empty batches and a pause of 8 s | 50 batches outlast the documented wait of four times the pause | **Easier** than 15 batches and 4 s, and accepted by a tester, a model: a60d0555 failed it in 3 of 3 runs |
+| `ContinuityTest.anOlderRowOfAnotherStreamEndsTheGap`, an expected failure, is replaced by tests of the covered spans | It required that the row bound all unread rows, which would bring back N3221 | The former test was wrong, by a tester, a model |
 
 ## Unknown sites, slow links and the drain
 
 | Change | Reason | Review |
 |---|---|---|
-| `ExactLabels` also accepts the exact result without the sites that a version declares as unknown, and `TentativeRows` does not require their rows | They ignored `unknown_sites` ([N3212](bugs/N3212-tentative-result-differs-from-its-label.md)). The site must have been added during the run, and be newer than the label's membership version. | Not reviewed |
-| `Stall` counts a source's input as arriving until the delay of its slow link has passed | It required `stalled` 1.2 s after new input had reached the nodes ([N992](bugs/N992-wrong-state-in-overlapping-faults.md)). No bound changed. | Not reviewed |
+| `ExactLabels` also accepts the exact result without the sites that a version declares as unknown, and `TentativeRows` does not require their rows | They ignored `unknown_sites` ([N3212](bugs/N3212-tentative-result-differs-from-its-label.md)). The site must have been added during the run, and be newer than the label's membership version. | Accepted by a tester, a model |
+| `Stall` counts a source's input as arriving until the delay of its slow link has passed | It required `stalled` 1.2 s after new input had reached the nodes ([N992](bugs/N992-wrong-state-in-overlapping-faults.md)). No bound changed. | Accepted by a tester, a model |
 | The planted bug `dropped-query-not-drained` runs a new case of `DroppedRecordTest`, with a retention of 5 s | Without a drain, the record is recomputed while its input is retained, so the former case passed. That case stays. | Not reviewed |
 ## Races in tests of real nodes
 
@@ -442,5 +445,5 @@ The fixer, a model, found these by reading. None had failed.
 |---|---|---|
 | `BackupAttemptTest.queryThatHasLostItsStateDoesNotReplaceItsBackup` waits for a checkpoint of every stage, and for every replica's failure | [N3560](bugs/N3560-backup-test-before-the-first-checkpoint.md) | As strict, by a tester, a model |
 | `ExpensiveQueryTest` accepts a stall that names the ended source, and refuses stable output of the long step | [N3564](bugs/N3564-stall-with-two-causes.md) | Not reviewed |
-| `HeapAccountingTest` waits for its 30 MiB of stable state, as for the other holders | [N3563](bugs/N3563-heap-test-reads-an-earlier-count.md) | Not reviewed |
-| `RequestMemoryTest` and `HeapAccountingTest` accept spaces before an event | [N3562](bugs/N3562-tests-miss-an-event-after-a-keepalive.md) | Not reviewed |
+| `HeapAccountingTest` waits for its 30 MiB of stable state, as for the other holders | [N3563](bugs/N3563-heap-test-reads-an-earlier-count.md) | Accepted by a tester, a model |
+| `RequestMemoryTest` and `HeapAccountingTest` accept spaces before an event | [N3562](bugs/N3562-tests-miss-an-event-after-a-keepalive.md) | Accepted by a tester, a model |

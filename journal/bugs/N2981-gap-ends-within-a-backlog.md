@@ -29,6 +29,7 @@ The broker's answers were equal: the records, the offsets of the start, the end,
 The backlog of history 1 can end at any time up to the present, so only a gap up to the clock always covers it.
 
 That rule was built and run on the same histories. Both records then had none of the 700 remaining rows, instead of 578. Without an outage, it would keep every intact row of the topic out of the record, after each loss to the retention, so it was not kept.
+A tester, a model, confirmed that no exact rule exists. The gap up to the clock is sound, so a fix at that cost does.
 
 **Costs.** The gaps of such a topic are up to 2 minutes longer, plus the age of the first row at its send.
 

@@ -9,3 +9,4 @@ Status: open
   so none can take over without it. When the syncs end, it is the best candidate again.
 - **Not attempted.** The lag at which a member resigns could double with each term that it has not established.
 - **Test.** `IngestHungDiskTest.electsAPrimaryAfterAllMembersRestartAndTheFirstHasASlowDisk` is expected to fail. It did with each of six seeds.
+- **A lead, not investigated.** In some of those simulations, mostly with syncs of 2 to 4 s or long pauses, the catalog had no leader for 300 s.
