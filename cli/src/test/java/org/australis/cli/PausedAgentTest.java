@@ -11,62 +11,89 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.australis.core.time.Timestamps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(90)
 class PausedAgentTest extends SingleNodeFixture {
+    /** The agent tolerates 2 s of silence, which a stall can spread over two measured intervals. */
+    private static final Duration MAX_BATCH_INTERVAL = Duration.ofSeconds(1);
+
+    private record Batch(Duration delay, List<Integer> values) {}
+
+    private record BacklogResult(List<String> rows, Duration longestBatchInterval) {}
+
     /** The sender writes each row in time, but its first handshake waits for the stopped agent, and the other rows queue behind it. */
     @Test
     void theClockWaitsForTheBacklogOfADistantSender() throws Exception {
-        createTable("distant", 1);
-        try (TlsSender sender = new TlsSender(directory.resolve("authority"))) {
-            List<String> arguments = new ArrayList<>(List.of("ingest", "distant", "--stream=1", "--max-lag=1s"));
-            arguments.addAll(sender.listArguments());
-            arguments.add("--on-error=skip");
-            try (CommandProcess agent = startCommand(arguments.toArray())) {
-                agent.waitForOutput("boundary 2");
-                agent.sendSignal("STOP");
-                Instant time = Instant.ofEpochMilli(System.currentTimeMillis());
-                for (int index = 0; index < 4; index++) {
-                    sender.delayNextConnection(Duration.ofMillis(300));
-                    sender.writeLines(List.of("ts,id,n", time + ",1," + index));
-                }
-                Thread.sleep(Duration.ofSeconds(4));
-                agent.sendSignal("CONT");
-                CommandResult result = runCommand(
-                        "subscribe", "distant_rows", "--stable-only", "--format=csv", "--until", time.plusMillis(1));
-                assertThat(result.assertSuccess().output().lines().skip(1))
-                        .containsExactlyInAnyOrder("1,11,0", "1,11,1", "1,11,2", "1,11,3");
-            }
-        }
+        List<Batch> batches = IntStream.range(0, 4)
+                .mapToObj(value -> new Batch(Duration.ofMillis(300), List.of(value)))
+                .toList();
+        assertBacklogIsRecorded("distant", Duration.ofSeconds(4), batches, "1,11,0", "1,11,1", "1,11,2", "1,11,3");
     }
 
     /** The batches before the row have only a header, and their handshakes take 3 s in total. */
     @Test
     void theClockWaitsForABacklogThatBeginsWithEmptyBatches() throws Exception {
-        createTable("sparse", 1);
-        try (TlsSender sender = new TlsSender(directory.resolve("sparse-authority"))) {
-            List<String> arguments = new ArrayList<>(List.of("ingest", "sparse", "--stream=1", "--max-lag=1s"));
+        List<Batch> batches = new ArrayList<>(Collections.nCopies(10, new Batch(Duration.ofMillis(300), List.of())));
+        batches.add(new Batch(Duration.ZERO, List.of(10)));
+        assertBacklogIsRecorded("sparse", Duration.ofSeconds(8), batches, "1,11,10");
+    }
+
+    /**
+     * Each TLS handshake needs the sender's thread. If that has stalled, the agent is right to end its wait, so the trial has not
+     * produced the workload and is replaced. Only a trial with all of {@code expectedRows} passes.
+     */
+    private void assertBacklogIsRecorded(String table, Duration pause, List<Batch> batches, String... expectedRows)
+            throws Exception {
+        BacklogResult result;
+        int trialCount = 0;
+        do {
+            result = sendBacklog(table + "_" + trialCount++, pause, batches);
+            System.out.println(table + ", trial " + trialCount + ": " + result);
+        } while (result.rows().size() < expectedRows.length
+                && result.longestBatchInterval().compareTo(MAX_BATCH_INTERVAL) >= 0);
+        assertThat(result.rows()).containsExactlyInAnyOrder(expectedRows);
+    }
+
+    /** Queues {@code batches} at a TLS sender while its agent is stopped for {@code pause}. */
+    private BacklogResult sendBacklog(String table, Duration pause, List<Batch> batches) throws Exception {
+        createTable(table, 1);
+        try (TlsSender sender = new TlsSender(directory.resolve(table + "-authority"))) {
+            List<String> arguments = new ArrayList<>(List.of("ingest", table, "--stream=1", "--max-lag=1s"));
             arguments.addAll(sender.listArguments());
             arguments.add("--on-error=skip");
             try (CommandProcess agent = startCommand(arguments.toArray())) {
                 agent.waitForOutput("boundary 2");
                 agent.sendSignal("STOP");
                 Instant time = Instant.ofEpochMilli(System.currentTimeMillis());
-                for (int index = 0; index < 10; index++) {
-                    sender.delayNextConnection(Duration.ofMillis(300));
-                    sender.writeLines(List.of("ts,id,n"));
+                List<Future<Long>> completionTimes = new ArrayList<>();
+                for (Batch batch : batches) {
+                    List<String> lines = new ArrayList<>(List.of("ts,id,n"));
+                    batch.values().forEach(value -> lines.add(time + ",1," + value));
+                    sender.delayNextConnection(batch.delay());
+                    sender.writeLines(lines);
+                    completionTimes.add(sender.measureCompletionTime());
                 }
-                sender.writeLines(List.of("ts,id,n", time + ",1,10"));
-                Thread.sleep(Duration.ofSeconds(8));
+                Thread.sleep(pause);
+                long previousNanos = System.nanoTime();
                 agent.sendSignal("CONT");
+                long longestIntervalNanos = 0;
+                for (Future<Long> completionTime : completionTimes) {
+                    longestIntervalNanos = Math.max(longestIntervalNanos, completionTime.get() - previousNanos);
+                    previousNanos = completionTime.get();
+                }
                 CommandResult result = runCommand(
-                        "subscribe", "sparse_rows", "--stable-only", "--format=csv", "--until", time.plusMillis(1));
-                assertThat(result.assertSuccess().output().lines().skip(1)).containsExactly("1,11,10");
+                        "subscribe", table + "_rows", "--stable-only", "--format=csv", "--until", time.plusMillis(1));
+                return new BacklogResult(
+                        result.assertSuccess().output().lines().skip(1).toList(),
+                        Duration.ofNanos(longestIntervalNanos));
             }
         }
     }

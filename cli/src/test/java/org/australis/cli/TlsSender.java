@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -71,6 +72,11 @@ final class TlsSender implements AgentInput {
     /** Makes the next connection wait for {@code roundTripTime} after the previous one, as the TCP handshake of a distant sender does. */
     void delayNextConnection(Duration roundTripTime) {
         executor.execute(() -> LockSupport.parkNanos(roundTripTime.toNanos()));
+    }
+
+    /** Returns the {@link System#nanoTime} at which the sender has finished every batch that is queued now. */
+    Future<Long> measureCompletionTime() {
+        return executor.submit(System::nanoTime);
     }
 
     /** Puts more blank lines before the next rows than the kernel sends at once. */
