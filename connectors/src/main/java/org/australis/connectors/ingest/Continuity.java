@@ -235,6 +235,17 @@ final class Continuity {
         return start < precedingBoundary ? start : Timestamps.END;
     }
 
+    /**
+     * Returns whether a compared row covers every stream from {@link #findOlderRowsStart()} on. No stream is then extended with older
+     * rows alone, so the next run must not open a gap at {@link #precedingBoundary}.
+     */
+    boolean comparisonCoversOlderRows() {
+        long start = findOlderRowsStart();
+        return start != Timestamps.END
+                && comparedRowTime != Timestamps.END
+                && Timestamps.add(comparedRowTime + 1, maxDisorderNanos) <= start;
+    }
+
     /** Returns where a gap after the boundary of {@code point} would begin. Without a status, another machine's run has probably sent the span that the input omits. */
     long findGapStart(ResumePoint point) {
         return point.hasStoredStatus() ? Math.max(point.boundary(), resumeTime) : point.boundary();

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param overlap how that sequence relates to the rows that earlier ones have left, or null if that is unknown
  * @param precedingBoundary the latest one that the earlier sequences of a followed file have reached, or null
  * @param precedingStart the time from which those have read every row up to {@code precedingBoundary}, or null if none is known
+ *     or needed
  * @param isRejected whether that sequence has contradicted the record, so that rows before the cursor are not sent; omitted if false
  */
 record InputCursor(
@@ -47,7 +48,11 @@ record InputCursor(
 
     /** Returns this cursor if nothing has changed. */
     InputCursor advanceCursor(Continuity input, ReadState newState) {
-        return newState.equals(state) && input.followsGap() == followsGap && input.getOverlap() == overlap
+        Long newPrecedingStart = input.comparisonCoversOlderRows() ? null : precedingStart;
+        return newState.equals(state)
+                        && input.followsGap() == followsGap
+                        && input.getOverlap() == overlap
+                        && Objects.equals(newPrecedingStart, precedingStart)
                 ? this
                 : new InputCursor(
                         key,
@@ -57,7 +62,7 @@ record InputCursor(
                         input.getOverlap(),
                         newState,
                         precedingBoundary,
-                        precedingStart,
+                        newPrecedingStart,
                         false);
     }
 

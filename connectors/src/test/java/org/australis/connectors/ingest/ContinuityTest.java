@@ -65,19 +65,60 @@ class ContinuityTest {
     }
 
     @Test
+    void aRestartAfterAComparisonOfTheEarliestRowOpensNoGap() {
+        assertThat(restartAfterComparison(0).skipLostSpan(createExtendedStream(), 100 * SECOND))
+                .isEqualTo(100 * SECOND);
+    }
+
+    /** The stream may have been extended with older rows before the comparison, whose outcome the next run does not know. */
+    @Test
+    void aRestartAfterAComparisonOfALaterRowKeepsTheGap() {
+        assertThat(restartAfterComparison(5 * SECOND).skipLostSpan(createExtendedStream(), 100 * SECOND))
+                .isEqualTo(Timestamps.END);
+    }
+
+    @Test
     void aSequenceIsCompleteAfterItsLastGap() {
         assertThat(createCursor(false, SECOND, null).findCompleteStart()).isEqualTo(Timestamps.BEGINNING);
         assertThat(createCursor(true, 150 * SECOND, null).findCompleteStart()).isEqualTo(150 * SECOND);
         assertThat(createCursor(true, Timestamps.END, null).findCompleteStart()).isEqualTo(Timestamps.END);
     }
 
+    /** Returns a stream whose history names the new file's input at second 100. */
+    private ResumePoint createExtendedStream() {
+        SpanSet presentSpans = new SpanSet();
+        presentSpans.add(0, 100 * SECOND);
+        return new ResumePoint(
+                100 * SECOND,
+                presentSpans,
+                new SpanSet(),
+                new StreamHistory(100 * SECOND, List.of(), "input"),
+                100 * SECOND,
+                Timestamps.BEGINNING,
+                Timestamps.BEGINNING,
+                Timestamps.END,
+                unusedStream.status());
+    }
+
+    private static Continuity restartAfterComparison(long rowTime) {
+        InputCursor cursor = createCursor(true, Timestamps.END, Timestamps.BEGINNING);
+        Continuity continuity = resumeInput(cursor);
+        continuity.recordRepetition(rowTime);
+        return resumeInput(InputCursor.decodeCursor(
+                cursor.advanceCursor(continuity, cursor.state()).encodeCursor()));
+    }
+
     /** The new file has had rows from second 0 to 10. */
     private static Continuity createContinuity(@Nullable Long precedingStart) {
+        return resumeInput(createCursor(true, Timestamps.END, precedingStart));
+    }
+
+    private static Continuity resumeInput(InputCursor cursor) {
         return new Continuity(
                 IngestOptions.Mode.FOLLOWED_FILE,
                 new ContinuityOptions(null, null, Timestamps.END, false, false),
                 SECOND,
-                createCursor(true, Timestamps.END, precedingStart));
+                cursor);
     }
 
     private static InputCursor createCursor(boolean followsGap, long precedingRowsEnd, @Nullable Long precedingStart) {
