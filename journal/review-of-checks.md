@@ -431,6 +431,10 @@ the slow transaction no longer bounds its aborts, and the refused timeout is che
 | `AgentRestartTest.theUncomparedRowsOfAKilledRunGoToTheRejectedFile` requires the commit only with `--resume`, and otherwise a conflict | It required the commit that N3161 is about. The checks of the file are the same. | The former test required the bug; the checks of the file are unchanged, by a tester, a model |
 | `PausedAgentTest.theClockWaitsForABacklogThatBeginsWithEmptyBatches` is a normal test, with 10 empty batches and a pause of 8 s | 50 batches outlast the documented wait of four times the pause | **Easier** than 15 batches and 4 s, and accepted by a tester, a model: a60d0555 failed it in 3 of 3 runs |
 | `ContinuityTest.anOlderRowOfAnotherStreamEndsTheGap`, an expected failure, is replaced by tests of the covered spans | It required that the row bound all unread rows, which would bring back N3221 | The former test was wrong, by a tester, a model |
+| `AgentRestartTest.theUncomparedRowsOfAKilledRunGoToTheRejectedFile` requires the commit only with `--resume`, and otherwise a conflict | It required the commit that N3161 is about. The checks of the file are the same. | Not reviewed |
+| `PausedAgentTest.theClockWaitsForABacklogThatBeginsWithEmptyBatches` is a normal test, with 10 empty batches and a pause of 8 s | 50 batches outlast the documented wait of four times the pause | Not reviewed |
+| Both backlog tests of `PausedAgentTest` replace a trial that lacks rows if the sender has measured 1 s or more between two batches | The agent waits through 2 s of silence, and every TLS handshake needs the sender's thread, so no backlog can be written in advance. The workloads are the same, and only a trial with every row passes. | Not reviewed |
+| `ContinuityTest.anOlderRowOfAnotherStreamEndsTheGap`, an expected failure, is replaced by tests of the covered spans | It required that the row bound all unread rows, which would bring back N3221 | Not reviewed |
 
 ## Unknown sites, slow links and the drain
 

@@ -8,6 +8,6 @@ Status: fixed for a stream that has had no input, and open for others. It is a c
 - **Fix.** Either the first row is late, and the unread rows are after the former boundary, or it bounds them itself. So a stream without earlier input gets two gaps: up to twice `--max-disorder` after the earliest row, and from the former boundary to the first later row.
   The span between them is sent, as far as the former files had read it without a gap. The cursor stores that time as `precedingStart`.
 - **Rejected.** Taking the row as a proof loses the unread rows of a truncated file silently. A lost span for the whole input would open a gap in a rewritten file that repeats the record, and fill the holes of the former file's streams.
-- **Costs.** Two holes to fill instead of one. A file that was compared after a break leaves a gap at the former boundary if its agent is restarted after extending a stream, but before passing that boundary.
+- **Costs.** Two holes to fill instead of one. A file whose first compared row is more than `--max-disorder` after its earliest one ([N3620](N3620-false-gap-after-a-compared-rewrite.md)) leaves a gap at the former boundary if its agent is restarted after extending a stream, but before passing that boundary.
 - **Remains.** A stream with earlier input may have had another producer in that span, so a late row cannot stand for it. A restart within the first gap makes a stream such a one. `--from` declares the start.
 - **Tests.** `RotationTest.olderRowsOfANewStreamAreSentAfterATruncation` and `ContinuityTest`. `RotationTest.olderRowsOfAUsedStreamAreSentAfterATruncation` is expected to fail.
