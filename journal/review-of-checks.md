@@ -440,7 +440,7 @@ the slow transaction no longer bounds its aborts, and the refused timeout is che
 
 | Change | Reason | Review |
 |---|---|---|
-| `ExactLabels` also accepts the exact result without the sites that a version declares as unknown, and `TentativeRows` does not require their rows | They ignored `unknown_sites` ([N3212](bugs/N3212-tentative-result-differs-from-its-label.md)). The site must have been added during the run, and be newer than the label's membership version. | Accepted by a tester, a model |
+| `ExactLabels` also accepts the exact result without the sites that a version declares as unknown, and `TentativeRows` does not require their rows | They ignored `unknown_sites` ([N3212](bugs/N3212-tentative-result-differs-from-its-label.md)). The site must have been added during the run, and be newer than the label's membership version. | Accepted by a tester, a model. With two tables, they can excuse an added site that the replica knows. |
 | `Stall` counts a source's input as arriving until the delay of its slow link has passed | It required `stalled` 1.2 s after new input had reached the nodes ([N992](bugs/N992-wrong-state-in-overlapping-faults.md)). No bound changed. | Accepted by a tester, a model |
 | The planted bug `dropped-query-not-drained` runs a new case of `DroppedRecordTest`, with a retention of 5 s | Without a drain, the record is recomputed while its input is retained, so the former case passed. That case stays. | Not reviewed |
 ## Races in tests of real nodes
@@ -448,6 +448,6 @@ the slow transaction no longer bounds its aborts, and the refused timeout is che
 | Change | Reason | Review |
 |---|---|---|
 | `BackupAttemptTest.queryThatHasLostItsStateDoesNotReplaceItsBackup` waits for a checkpoint of every stage, and for every replica's failure | [N3560](bugs/N3560-backup-test-before-the-first-checkpoint.md) | As strict, by a tester, a model |
-| `ExpensiveQueryTest` accepts a stall that names the ended source, and refuses stable output of the long step | [N3564](bugs/N3564-stall-with-two-causes.md) | Not reviewed |
+| `ExpensiveQueryTest` accepts a stall that names the ended source, and refuses stable output of the long step | [N3564](bugs/N3564-stall-with-two-causes.md) | **Weaker**, since no status need name the fragment, and accepted by a tester, a model: both causes are true |
 | `HeapAccountingTest` waits for its 30 MiB of stable state, as for the other holders | [N3563](bugs/N3563-heap-test-reads-an-earlier-count.md) | Accepted by a tester, a model |
 | `RequestMemoryTest` and `HeapAccountingTest` accept spaces before an event | [N3562](bugs/N3562-tests-miss-an-event-after-a-keepalive.md) | Accepted by a tester, a model |

@@ -56,6 +56,7 @@ class CatalogForkTest {
 
         cluster.world.getProcess(VOTER).eraseDisk();
         cluster.world.getProcess(VOTER).restart();
+        cluster.writeValue(VOTER, "y", 1);
         cluster.world.runFor(10 * SECOND);
 
         assertThat(cluster.catalogs.get(NODE).getDivergence()).contains("has diverged");
