@@ -424,6 +424,13 @@ the slow transaction no longer bounds its aborts, and the refused timeout is che
 
 `KafkaLossTest.aCompactionThatWasRefusedWithoutItsPolicyLeavesAGap` expects the refusal at offset 0 instead of 1, since the compacted last record now counts as lost (N3280). Its gap is checked as before.
 
+## Tests changed with the fix of N3600
+
+| Change | Reason | Review |
+|---|---|---|
+| `OutageTrackerTest.theAgeOfTheBoundaryLimitsTheWaitForABacklogAfterARestart` is replaced by a test that the downtime does not raise the limit, and by an expected failure of U2 | It required the limit that [N3600](bugs/N3600-stale-rows-suspend-the-clock.md) is about | Not reviewed |
+| `OutageTrackerTest.theClockWaitsForTheWholeBacklogOfALongOutage` begins with a failed request | Without one, it described a stall of the agent. Its bounds are the same. | Not reviewed |
+
 ## Tests changed with the fixes of N3161, N3227 and N3283
 
 | Change | Reason | Review |

@@ -76,7 +76,7 @@ A tester, a model, confirms the counterexample for a producer that sends no byte
 
 | Case | Fix | What remains | Test |
 |---|---|---|---|
-| A producer reconnects in time, but needs longer than the wait for its backlog. | Each row from before the outage's end that only the wait has kept from being late extends it; see [N3225](N3225-late-rows-prolong-the-wait.md). A partition that holds 100,000 offsets scans on to see such rows. | A producer that catches up at less than twice its live rate. The limit of 2 minutes is [gone](#backlogs-that-the-agent-could-have-seen). | `KafkaLossTest.theClockWaitsWhileABacklogIsStillArriving` |
+| A producer reconnects in time, but needs longer than the wait for its backlog. | Each row from before the outage's end that only the wait has kept from being late extends it; see [N3225](N3225-late-rows-prolong-the-wait.md). A partition that holds 100,000 offsets scans on to see such rows. | A producer that catches up at less than twice its live rate. After an outage that the run has observed, the limit of 2 minutes is [gone](#backlogs-that-the-agent-could-have-seen). | `KafkaLossTest.theClockWaitsWhileABacklogIsStillArriving` |
 | A follower is cut off only from its leader, so the log's end is beyond the high watermark. | A log end offset beyond an unchanged high watermark withholds the boundary, and counts as an outage at the next probe ([N3282](N3282-cut-off-follower-without-a-fetched-record.md)). | The probe that first sees a high watermark still sets a boundary, so a record that stalls just then needs 200 ms plus a probe of its lag to spare. | `KafkaFollowerTest.theClockDoesNotPassARecordThatWaitsForAFollowerWhichAnswers` |
 | After an outage of under 10 s, the wait could be 10 s without a conflict of promises. | It is, if a request has failed. | Not for a restart or a stall of the agent, since each of those, and each failover in the cluster, would then delay the output by 10 s. | `OutageTrackerTest.aShortOutageSuspendsTheClockForTenSecondsIfARequestHasFailed` |
 | A group whose offsets were reset, lost or have expired counts as new. | The age of the boundary of each used stream counts as an outage, until the clock has set a boundary; but see [N3226](N3226-first-group-waits-after-files.md). | A stream that the agent learns only from a row after the wait. | `KafkaLossTest.aGroupThatHasLostItsOffsetsWaitsForTheProducers` |
@@ -91,8 +91,10 @@ The counterexample needs a silent producer. The fixer, a model, found two cases 
 | Case | Fix | Late rows, before and after | Test |
 |---|---|---|---|
 | The agent needs longer than the wait to read the topic, so it sees the rows that extend the wait only after its end. A fetch that began before the wait was not checked at all. | A partition takes no boundary of the clock until the records that arrived during the wait are checked, each against the boundary of its own offset. A paused partition takes one at once, since it may need it to continue. | 157 and 0 of 250, behind 3 million rows with a lag of 1 s | `PartitionReaderTest.aSuspensionIsCheckedOnlyOnceItsRecordsAreFetchedAndConverted` |
-| The backlog of a long outage needs more than 2 minutes. | Its rows extend the wait up to the time that it needs at twice the live rate: the time since the last boundary of the clock, plus twice the backoff. The limit is at least 2 minutes. | 1,108 and 0 of 3,501, after a pause of the broker for 170 s | `OutageTrackerTest.theClockWaitsForTheWholeBacklogOfALongOutage` |
+| The backlog of a long outage needs more than 2 minutes. | Its rows extend the wait up to the time that it needs at twice the live rate: the outages that this run has observed since the last boundary of the clock, plus twice the backoff. The limit is at least 2 minutes. | 1,108 and 0 of 3,501, after a pause of the broker for 170 s | `OutageTrackerTest.theClockWaitsForTheWholeBacklogOfALongOutage` |
 
 The first case also made `KafkaLossTest.theClockWaitsWhileABacklogIsStillArriving` depend on the agent reading 120,000 rows within 8 s.
 
-**Cost.** A producer whose clock has stopped within an outage of over 40 s suspends the clock for that whole limit. A stream's first input has no earlier boundary, so its limit is still 2 minutes.
+**Cost.** After an outage of over 40 s, a producer whose clock has stopped or is far behind suspends the clock for that whole limit.
+
+**Remains.** After an outage that the run has not observed, the limit is still 2 minutes ([N3600](N3600-stale-rows-suspend-the-clock.md)). `OutageTrackerTest.theClockWaitsForTheWholeBacklogOfALongOutageBeforeTheRun` is expected to fail.

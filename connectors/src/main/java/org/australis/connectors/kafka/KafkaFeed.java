@@ -430,7 +430,6 @@ final class KafkaFeed implements RowFeed {
             long boundaryAgeNanos = lastBoundary == Timestamps.BEGINNING
                     ? 0
                     : clockBoundary - Math.clamp(lastBoundary, 0, clockBoundary);
-            outages.recordBoundaryAge(boundaryAgeNanos, System.nanoTime());
             outages.recordOutage(start.availability().computeOutage(clockTime, boundaryAgeNanos), System.nanoTime());
         }
     }

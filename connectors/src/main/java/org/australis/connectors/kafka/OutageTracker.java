@@ -29,8 +29,11 @@ final class OutageTracker {
     /** The end of the last outage, or the start. */
     private long outageEndNanos;
 
-    /** When the clock could last set a boundary. A backlog that is not yet late has only the rows since then. */
-    private long backlogStartNanos;
+    /**
+     * The total duration of the interruptions with a failed request since the clock could last set a boundary. It excludes the downtime
+     * of the agent, during which Kafka was probably up, since any producer with a wrong clock uses up {@link #catchUpLimitNanos}.
+     */
+    private long observedOutageNanos;
     /** The time after {@link #outageEndNanos} beyond which no backlog extends the suspension, besides the lag. */
     private long catchUpLimitNanos = MAX_RECONNECT_NANOS;
 
@@ -40,12 +43,6 @@ final class OutageTracker {
         requestEndNanos = nowNanos;
         suspensionEndNanos = nowNanos + maxLagNanos;
         outageEndNanos = nowNanos;
-        backlogStartNanos = nowNanos;
-    }
-
-    /** Records that an earlier run has left the boundary {@code ageNanos} behind that of the clock. Call it before {@link #recordOutage}. */
-    synchronized void recordBoundaryAge(long ageNanos, long nowNanos) {
-        backlogStartNanos = nowNanos - Math.max(ageNanos, nowNanos - backlogStartNanos);
     }
 
     /** Records that an outage of up to {@code durationNanos} may have ended at {@code nowNanos}. */
@@ -55,9 +52,8 @@ final class OutageTracker {
         extendSuspension(backoffNanos + maxLagNanos, nowNanos);
         outageEndNanos = nowNanos;
         // At twice its live rate, a producer delivers the rows of the outage and of its backoff in as long again.
-        long backlogNanos = Math.max(durationNanos, nowNanos - backlogStartNanos);
-        catchUpLimitNanos =
-                Math.max(MAX_RECONNECT_NANOS, backlogNanos + 2 * Math.min(backlogNanos, MAX_RECONNECT_NANOS));
+        catchUpLimitNanos = Math.max(
+                MAX_RECONNECT_NANOS, observedOutageNanos + 2 * Math.min(observedOutageNanos, MAX_RECONNECT_NANOS));
     }
 
     /**
@@ -85,6 +81,7 @@ final class OutageTracker {
         long gapNanos = nowNanos - answerNanos;
         answerNanos = nowNanos;
         if (hasInterruption && gapNanos > TopicProbe.TIMEOUT.toNanos()) {
+            observedOutageNanos += hasFailure ? gapNanos : 0;
             recordOutage(computeBackoff(gapNanos), nowNanos);
         }
         hasInterruption = false;
@@ -92,7 +89,7 @@ final class OutageTracker {
         if (isSuspended(nowNanos)) {
             return false;
         }
-        backlogStartNanos = nowNanos;
+        observedOutageNanos = 0;
         return true;
     }
 

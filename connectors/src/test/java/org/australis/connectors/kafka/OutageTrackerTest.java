@@ -79,9 +79,30 @@ class OutageTrackerTest {
         assertThat(second).isEqualTo(expectedSecond);
     }
 
-    /** The producer reconnects 100 s after an outage of 600 s, and needs 700 s at twice its live rate. */
     @Test
     void theClockWaitsForTheWholeBacklogOfALongOutage() {
+        tracker.recordRequest(false, Timestamps.SECOND);
+        assertThat(findFirstClockSecondDuringLongBacklog()).isBetween(1400L, 1410L);
+    }
+
+    @Test
+    void aSecondOutageDoesNotShortenTheWaitForTheBacklogOfTheFirst() {
+        tracker.recordRequest(false, Timestamps.SECOND);
+        assertThat(tracker.recordAnswer(590 * Timestamps.SECOND)).isFalse();
+        tracker.recordRequest(false, 591 * Timestamps.SECOND);
+        assertThat(findFirstClockSecondDuringLongBacklog()).isBetween(1400L, 1410L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "U2", withExceptions = AssertionError.class)
+    void theClockWaitsForTheWholeBacklogOfALongOutageBeforeTheRun() {
+        assertThat(probeTwiceASecond(0, 600, true)).isTrue();
+        tracker.recordOutage(600 * Timestamps.SECOND, 600 * Timestamps.SECOND);
+        assertThat(findFirstClockSecondDuringLongBacklog()).isBetween(1400L, 1410L);
+    }
+
+    /** The producer reconnects 100 s after an outage that ends at second 600, and needs 700 s at twice its live rate. */
+    private long findFirstClockSecondDuringLongBacklog() {
         long second = 600;
         for (; !tracker.recordAnswer(second * Timestamps.SECOND); second++) {
             long rowSecond = 2 * (second - 700);
@@ -89,20 +110,35 @@ class OutageTrackerTest {
                 tracker.recordBacklogRow((second - rowSecond) * Timestamps.SECOND, second * Timestamps.SECOND);
             }
         }
-        assertThat(second).isBetween(1400L, 1410L);
+        return second;
     }
 
-    /** The rows of a producer whose clock has stopped never catch up. */
-    @ParameterizedTest
-    @CsvSource({"0, 125", "600, 845"})
-    void theAgeOfTheBoundaryLimitsTheWaitForABacklogAfterARestart(long ageSeconds, long expectedSecond) {
-        tracker.recordBoundaryAge(ageSeconds * Timestamps.SECOND, 0);
-        tracker.recordOutage(0, 0);
-        long second = 0;
+    @Test
+    void theDowntimeOfTheAgentDoesNotRaiseTheLimitOfTheWaitForABacklog() {
+        tracker.recordOutage(86_400 * Timestamps.SECOND, 0);
+        assertThat(findFirstClockSecondDuringStaleRows(0)).isEqualTo(120 + 5);
+    }
+
+    @Test
+    void aStallOfTheAgentDoesNotRaiseTheLimitOfTheWaitForABacklog() {
+        assertThat(findFirstClockSecondDuringStaleRows(86_400)).isEqualTo(86_400 + 120 + 5);
+    }
+
+    @Test
+    void failedRequestsRaiseTheLimitOfTheWaitOnlyForTheirOwnBacklog() {
+        tracker.recordRequest(false, Timestamps.SECOND);
+        assertThat(findFirstClockSecondDuringStaleRows(600)).isEqualTo(600 + 600 + 2 * 120 + 5);
+        tracker.recordRequest(false, 1446 * Timestamps.SECOND);
+        assertThat(findFirstClockSecondDuringStaleRows(1450)).isEqualTo(1450 + 120 + 5);
+    }
+
+    /** Each second from {@code firstSecond} on brings an answer and a row of a producer whose clock is 12 hours behind. */
+    private long findFirstClockSecondDuringStaleRows(long firstSecond) {
+        long second = firstSecond;
         for (; !tracker.recordAnswer(second * Timestamps.SECOND); second++) {
-            tracker.recordBacklogRow((second + 1) * Timestamps.SECOND, second * Timestamps.SECOND);
+            tracker.recordBacklogRow(43_200 * Timestamps.SECOND, second * Timestamps.SECOND);
         }
-        assertThat(second).isEqualTo(expectedSecond);
+        return second;
     }
 
     @Test
