@@ -8,6 +8,6 @@ Status: fixed
   A consumer with a reset policy requests it to validate a seek beyond the end, and moves there (`LogEndProbe`). The guess from the maximum timestamp is deleted, with its conditions: an earlier record, the latest timestamp, two in-sync replicas and at most 2 minutes.
   A partition whose log end is beyond an unchanged high watermark gets no boundary from that probe, and a second such probe counts as an outage.
 - **Earlier attempt.** An earlier answer with an offset for the maximum timestamp covered a quiet partition, but not an empty one.
-- **Costs.** One more consumer for a replicated topic. A healthy partition misses one boundary, 200 ms plus a probe, if its first record after a pause is being replicated during the probe. A leader that stops during a probe holds it for up to 5 s, or 30 s at the first one.
+- **Costs.** One more consumer for a replicated topic. A healthy partition misses one boundary, 200 ms plus a probe, if its first record after a pause is being replicated during the probe. A leader that stops during a probe holds it for up to 5 s, or 10 s more with a new consumer ([N3601](N3601-hung-broker-blocks-the-log-end-probe.md)).
 - **Checked** once with the tester's script, on three real brokers. The former agent lost 371 rows of the empty topic. The new one lost none there, and none after the move.
 - **Tests.** `ReplicationMonitorTest`, whose `anUnreplicatedRecordStallsAnEmptyPartition` was the expected failure, and `KafkaFollowerTest.theClockDoesNotPassARecordThatWaitsForAFollowerWhichAnswers` on real brokers.

@@ -125,8 +125,8 @@ final class KafkaFeed implements RowFeed {
         consumer = new TopicConsumer(
                 input, probe, () -> cleanupPolicy == CleanupPolicy.COMPACT || evidence.wasCompacted(topicId));
         clockTopicProbe = input.boundaries().maxLagNanos() == null ? probe : probe.openSeparateClient();
-        logEndProbe =
-                new LogEndProbe(leaders -> input.settings().addBrokers(leaders).createResettingConsumer());
+        logEndProbe = new LogEndProbe(
+                leaders -> input.settings().replaceBrokers(leaders).createResettingConsumer());
         replication = new ReplicationMonitor(logEndProbe::fetchLogEnds);
         outages =
                 new OutageTracker(Objects.requireNonNullElse(input.boundaries().maxLagNanos(), 0L), System.nanoTime());

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -78,6 +80,23 @@ public final class KafkaSettings {
                         .map(String::strip)
                         .distinct()
                         .toList());
+        return copy;
+    }
+
+    /** Returns settings whose clients start only from {@code brokers}, or from the configured ones if it is empty. */
+    KafkaSettings replaceBrokers(List<Node> brokers) {
+        if (brokers.isEmpty()) {
+            return this;
+        }
+        KafkaSettings copy = new KafkaSettings(this);
+        copy.properties.put(
+                BROKERS,
+                brokers.stream()
+                        .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
+                        .distinct()
+                        .collect(Collectors.joining(",")));
+        // A client does not replace an advertised host by its canonical name, which a certificate may lack.
+        copy.properties.remove(CommonClientConfigs.CLIENT_DNS_LOOKUP_CONFIG);
         return copy;
     }
 

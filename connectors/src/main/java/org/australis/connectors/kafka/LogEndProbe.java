@@ -25,11 +25,14 @@ final class LogEndProbe implements AutoCloseable {
     /** It includes the connection to a new leader. */
     private static final Duration VALIDATION_TIMEOUT = Duration.ofSeconds(5);
 
+    /** It includes two successive connections: for the metadata, and to a leader. */
+    private static final Duration BOOTSTRAP_TIMEOUT = VALIDATION_TIMEOUT.multipliedBy(2);
+
     private final Function<List<Node>, Consumer<byte[], byte[]>> consumerFactory;
     private volatile @Nullable Consumer<byte[], byte[]> consumer;
     private volatile boolean isClosed;
 
-    /** {@code consumerFactory} returns a consumer with a reset policy that can start from the given brokers. */
+    /** {@code consumerFactory} returns a consumer with a reset policy that starts only from the given leaders, since another broker may hang. */
     LogEndProbe(Function<List<Node>, Consumer<byte[], byte[]>> consumerFactory) {
         this.consumerFactory = consumerFactory;
     }
@@ -54,7 +57,7 @@ final class LogEndProbe implements AutoCloseable {
                 openConsumer.assign(partitions);
                 partitions.forEach(partition -> openConsumer.seek(partition, UNREACHABLE_OFFSET));
                 // A seek is validated only if the consumer knows the leader.
-                Map<TopicPartition, Long> _ = openConsumer.beginningOffsets(partitions);
+                Map<TopicPartition, Long> _ = openConsumer.beginningOffsets(partitions, BOOTSTRAP_TIMEOUT);
             }
             leaderEpochs.forEach((partition, epoch) ->
                     openConsumer.seek(partition, new OffsetAndMetadata(UNREACHABLE_OFFSET, Optional.of(epoch), "")));

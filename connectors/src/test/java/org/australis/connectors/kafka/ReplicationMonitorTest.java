@@ -2,7 +2,9 @@ package org.australis.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +33,8 @@ class ReplicationMonitorTest {
     private long endOffset;
     private int leaderEpoch = 3;
     private boolean validatesSeeks = true;
+    private boolean isLeaderPaused;
+    private Duration blockedDuration = Duration.ZERO;
 
     @AfterEach
     void closeProbe() {
@@ -107,6 +111,17 @@ class ReplicationMonitorTest {
         assertThat(consumers).hasSize(2);
     }
 
+    @Test
+    void aPausedLeaderBlocksANewConsumerForAtMostTenSeconds() {
+        isLeaderPaused = true;
+        assertThat(probePartition()).isTrue();
+        assertThat(blockedDuration).isPositive().isLessThanOrEqualTo(Duration.ofSeconds(10));
+
+        isLeaderPaused = false;
+
+        assertThat(detectStall()).isFalse();
+    }
+
     /** Returns whether one of three successive probes reports a stall. */
     private boolean detectStall() {
         boolean isStalled = false;
@@ -135,6 +150,21 @@ class ReplicationMonitorTest {
         LeaderConsumer() {
             super("latest");
             updateBeginningOffsets(Map.of(PARTITION, 0L));
+        }
+
+        /** Uses the {@code default.api.timeout.ms} of {@link KafkaSettings}. */
+        @Override
+        public synchronized Map<TopicPartition, Long> beginningOffsets(Collection<TopicPartition> partitions) {
+            return beginningOffsets(partitions, Duration.ofSeconds(30));
+        }
+
+        @Override
+        public Map<TopicPartition, Long> beginningOffsets(Collection<TopicPartition> partitions, Duration timeout) {
+            if (isLeaderPaused) {
+                blockedDuration = blockedDuration.plus(timeout);
+                throw new TimeoutException("no beginning offsets within " + timeout);
+            }
+            return super.beginningOffsets(partitions);
         }
 
         @Override
