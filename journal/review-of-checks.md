@@ -405,7 +405,7 @@ Five testers, all models, compared the changed tests of fixes that they had not 
 |---|---|---|
 | `CommandProcess.sendSignal` waits until a STOP or KILL has taken effect | The agent could run on while a test changed its files | As strict, by a tester, a model |
 | The expected failure of N3227 has 50 empty batches instead of 15 | Stalls of the agent could make it pass | Superseded by the normal test below |
-| `AgentHandoverTest.theFirstRowsWaitUntilTheSpoolIsWritable` also waits for the spool | Its setup failed if the first report came earlier. No assertion changed. | Not reviewed |
+| `AgentHandoverTest.theFirstRowsWaitUntilTheSpoolIsWritable` also waits for the spool | Its setup failed if the first report came earlier. No assertion changed. | As strict, by a tester, a model |
 | `DeclaredStartTest` waits for an acknowledgement too | It read the holes before the commit | As strict, by a tester, a model |
 | `RotationTest.aFileIsReadAgainAfterAKillAtItsConflict` requires the conflict and exit code 1 | It failed if a report named the boundary of the refused segment | The former assertion was wrong, and the exit code is stricter, by a tester, a model |
 
@@ -428,8 +428,8 @@ the slow transaction no longer bounds its aborts, and the refused timeout is che
 
 | Change | Reason | Review |
 |---|---|---|
-| `OutageTrackerTest.theAgeOfTheBoundaryLimitsTheWaitForABacklogAfterARestart` is replaced by a test that the downtime does not raise the limit, and by an expected failure of U2 | It required the limit that [N3600](bugs/N3600-stale-rows-suspend-the-clock.md) is about | Not reviewed |
-| `OutageTrackerTest.theClockWaitsForTheWholeBacklogOfALongOutage` begins with a failed request | Without one, it described a stall of the agent. Its bounds are the same. | Not reviewed |
+| `OutageTrackerTest.theAgeOfTheBoundaryLimitsTheWaitForABacklogAfterARestart` is replaced by a test that the downtime does not raise the limit, and by an expected failure of U2 | It required the limit that [N3600](bugs/N3600-stale-rows-suspend-the-clock.md) is about | The former test required N3600, and its case is now an expected failure of U2, by a tester, a model |
+| `OutageTrackerTest.theClockWaitsForTheWholeBacklogOfALongOutage` begins with a failed request | Without one, it described a stall of the agent. Its bounds are the same. | The same bounds, but a stalled agent is no longer covered, by a tester, a model |
 
 ## Tests changed with the fixes of N3161, N3227 and N3283
 
@@ -438,10 +438,7 @@ the slow transaction no longer bounds its aborts, and the refused timeout is che
 | `AgentRestartTest.theUncomparedRowsOfAKilledRunGoToTheRejectedFile` requires the commit only with `--resume`, and otherwise a conflict | It required the commit that N3161 is about. The checks of the file are the same. | The former test required the bug; the checks of the file are unchanged, by a tester, a model |
 | `PausedAgentTest.theClockWaitsForABacklogThatBeginsWithEmptyBatches` is a normal test, with 10 empty batches and a pause of 8 s | 50 batches outlast the documented wait of four times the pause | **Easier** than 15 batches and 4 s, and accepted by a tester, a model: a60d0555 failed it in 3 of 3 runs |
 | `ContinuityTest.anOlderRowOfAnotherStreamEndsTheGap`, an expected failure, is replaced by tests of the covered spans | It required that the row bound all unread rows, which would bring back N3221 | The former test was wrong, by a tester, a model |
-| `AgentRestartTest.theUncomparedRowsOfAKilledRunGoToTheRejectedFile` requires the commit only with `--resume`, and otherwise a conflict | It required the commit that N3161 is about. The checks of the file are the same. | Not reviewed |
-| `PausedAgentTest.theClockWaitsForABacklogThatBeginsWithEmptyBatches` is a normal test, with 10 empty batches and a pause of 8 s | 50 batches outlast the documented wait of four times the pause | Not reviewed |
-| Both backlog tests of `PausedAgentTest` replace a trial that lacks rows if the sender has measured 1 s or more between two batches | The agent waits through 2 s of silence, and every TLS handshake needs the sender's thread, so no backlog can be written in advance. The workloads are the same, and only a trial with every row passes. | Not reviewed |
-| `ContinuityTest.anOlderRowOfAnotherStreamEndsTheGap`, an expected failure, is replaced by tests of the covered spans | It required that the row bound all unread rows, which would bring back N3221 | Not reviewed |
+| Both backlog tests of `PausedAgentTest` replace a trial that lacks rows if the sender has measured 1 s or more between two batches | The agent waits through 2 s of silence, and every TLS handshake needs the sender's thread, so no backlog can be written in advance. The workloads are the same, and only a trial with every row passes. | **Weaker**, by a tester, a model: the agent tolerates 2 s, and its own delays count too. A deterministic loss still fails. |
 
 ## Unknown sites, slow links and the drain
 
@@ -449,7 +446,7 @@ the slow transaction no longer bounds its aborts, and the refused timeout is che
 |---|---|---|
 | `ExactLabels` also accepts the exact result without the sites that a version declares as unknown, and `TentativeRows` does not require their rows | They ignored `unknown_sites` ([N3212](bugs/N3212-tentative-result-differs-from-its-label.md)). The site must have been added during the run, and be newer than the label's membership version. | Accepted by a tester, a model. With two tables, they can excuse an added site that the replica knows. |
 | `Stall` counts a source's input as arriving until the delay of its slow link has passed | It required `stalled` 1.2 s after new input had reached the nodes ([N992](bugs/N992-wrong-state-in-overlapping-faults.md)). No bound changed. | Accepted by a tester, a model |
-| The planted bug `dropped-query-not-drained` runs a new case of `DroppedRecordTest`, with a retention of 5 s | Without a drain, the record is recomputed while its input is retained, so the former case passed. That case stays. | Not reviewed |
+| The planted bug `dropped-query-not-drained` runs a new case of `DroppedRecordTest`, with a retention of 5 s | Without a drain, the record is recomputed while its input is retained, so the former case passed. That case stays. | Stricter, and the bug is caught, by a tester, a model |
 ## Races in tests of real nodes
 
 | Change | Reason | Review |
