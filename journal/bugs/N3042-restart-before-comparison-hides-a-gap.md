@@ -1,6 +1,6 @@
 # N3042: A restart before the first comparison hid a gap
 
-Status: fixed
+Status: fixed, except for the needless gap under "Costs"
 
 - **Found by** a tester of the agent's fixes, a model, on real processes.
 - **Symptom.** A truncated followed file begins with a late row, and its agent gets SIGTERM before it has compared that row. The span of the 40 truncated rows was committed as empty, without a hole or an error, in 4 of 4 runs. 322e186d has it too.
