@@ -7,6 +7,7 @@ import org.australis.simulation.invariant.Violation.Severity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds of the soak that have shown bugs in the status. */
 class WrongStatusSimulationTest {
@@ -86,6 +87,18 @@ class WrongStatusSimulationTest {
     @Test
     void tentativeVersionIsTheResultThatItsLabelNames() {
         verifySeed(102002591, Severity.WRONG_STATUS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N3566", withExceptions = AssertionError.class)
+    void queryWithoutOneSourceIsNotStable() {
+        verifySeed(551100890, Severity.FALSE_STABLE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N3566", withExceptions = AssertionError.class)
+    void queryWithoutReachableInputDoesNotStayCorrecting() {
+        verifySeed(551101933, Severity.WRONG_STATUS);
     }
 
     private static void verifySeed(long seed, Severity expectedSeverity) {
