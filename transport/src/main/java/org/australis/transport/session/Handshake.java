@@ -22,7 +22,7 @@ record Handshake(
         long linkId,
         boolean isResumption,
         long catalogOrigin) {
-    static final int PROTOCOL_VERSION = 6;
+    static final int PROTOCOL_VERSION = 7;
     static final int MAX_BYTES = 1024;
 
     /** "AUST" in little-endian order. */
