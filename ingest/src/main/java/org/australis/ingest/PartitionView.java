@@ -58,7 +58,11 @@ public interface PartitionView {
      * @param arrivalNanos when it became readable, on the same clock
      * @param maxRowCount the rows of the segment that it is part of
      */
-    record LiveArrival(StreamSpan span, long originNanos, long arrivalNanos, int maxRowCount) {}
+    record LiveArrival(StreamSpan span, long originNanos, long arrivalNanos, int maxRowCount) {
+        public LiveArrival withSpan(StreamSpan newSpan) {
+            return new LiveArrival(newSpan, originNanos, arrivalNanos, maxRowCount);
+        }
+    }
 
     /** Some rows of a segment of {@code streams}. In a table without a stream column, that is one stream. */
     record StreamRows(BitSet streams, Batch rows) {}

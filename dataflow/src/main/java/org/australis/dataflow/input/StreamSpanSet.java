@@ -1,5 +1,6 @@
 package org.australis.dataflow.input;
 
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,8 +13,13 @@ import org.australis.core.time.SpanSet;
 import org.australis.dataflow.input.wire.BitSets;
 import org.australis.ingest.state.StreamSpan;
 
-/** A mutable set of pairs of stream and instant. Streams that were always named together are one group, and cost one entry. */
+/**
+ * A mutable set of pairs of stream and instant. Streams with equal spans are one group, and cost one entry. A change splits the groups that
+ * it cuts, and equal groups are merged whenever their number has doubled.
+ */
 final class StreamSpanSet {
+    private static final int MIN_MERGE_GROUP_COUNT = 8;
+
     private static final class Group {
         private BitSet streams;
         private final SpanSet spans = new SpanSet();
@@ -31,6 +37,7 @@ final class StreamSpanSet {
     private final Set<Group> groups = new LinkedHashSet<>();
 
     private final GroupIndex<Group> index = new GroupIndex<>(groups, group -> group.streams);
+    private int mergeGroupCount = MIN_MERGE_GROUP_COUNT;
 
     static StreamSpanSet copyOf(StreamSpan span) {
         StreamSpanSet set = new StreamSpanSet();
@@ -141,6 +148,7 @@ final class StreamSpanSet {
             return equalGroup != null;
         });
         index.clear();
+        mergeGroupCount = Math.max(MIN_MERGE_GROUP_COUNT, 2 * groups.size());
     }
 
     private List<StreamSpan> setMembership(StreamSpan span, boolean isMember) {
@@ -166,7 +174,26 @@ final class StreamSpanSet {
                 index.assignStreams(group.streams, null);
             }
         }
-        return changes;
+        if (groups.size() >= mergeGroupCount) {
+            mergeGroups();
+        }
+        return joinEqualTimes(changes);
+    }
+
+    /** Unites the streams of the parts that have equal times. */
+    private static List<StreamSpan> joinEqualTimes(List<StreamSpan> parts) {
+        if (parts.size() < 2) {
+            return parts;
+        }
+        Map<Span, BitSet> streamsBySpan = new LinkedHashMap<>();
+        for (StreamSpan part : parts) {
+            streamsBySpan
+                    .computeIfAbsent(new Span(part.from(), part.to()), _ -> new BitSet())
+                    .or(part.streams());
+        }
+        List<StreamSpan> joinedParts = new ArrayList<>(streamsBySpan.size());
+        streamsBySpan.forEach((span, streams) -> joinedParts.add(new StreamSpan(streams, span.from(), span.to())));
+        return joinedParts;
     }
 
     /** Returns a group with exactly those streams of {@code group} that are among {@code streams}. The others stay. */

@@ -60,6 +60,11 @@ public final class Coverage {
         return to <= frontier || (to <= lastBoundary && spansBeyondFrontier.contains(Math.max(from, frontier), to));
     }
 
+    /** Returns whether some part of {@code [from, to)} has been added. */
+    public boolean overlaps(long from, long to) {
+        return !intersect(from, to).isEmpty();
+    }
+
     /** Returns the parts of {@code [from, to)} that are absent, in time order. */
     public List<Span> findGaps(long from, long to) {
         long gapStart = Math.max(from, frontier);

@@ -83,6 +83,16 @@ public final class StreamRuns<T extends StreamRuns.Value<T>> {
         return result;
     }
 
+    /** Returns whether the value of one of {@code streams} satisfies {@code condition}. */
+    public boolean hasMatch(BitSet streams, Predicate<T> condition) {
+        for (int index = streams.nextSetBit(0); index >= 0; index = streams.nextSetBit(getRunEnd(index))) {
+            if (condition.test(getValue(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Like {@link StreamSpan#collect}, with one call of {@code spanFinder} per run. */
     public List<StreamSpan> collectSpans(BitSet streams, Function<T, List<Span>> spanFinder) {
         return StreamSpan.collectRuns(

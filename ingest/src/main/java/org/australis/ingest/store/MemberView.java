@@ -289,9 +289,7 @@ public final class MemberView implements PartitionView {
 
     /** Returns whether all rows of some streams in {@code [from, to)} are readable already. An empty span is. */
     public boolean isReceived(BitSet streamIndexes, long from, long to) {
-        return from >= to
-                || inputs.selectStreams(streamIndexes, input -> !input.coverage.contains(from, to))
-                        .isEmpty();
+        return from >= to || !inputs.hasMatch(streamIndexes, input -> !input.coverage.contains(from, to));
     }
 
     /** Returns for how long a stream has had a hole whose start has not advanced, or 0 if it has no hole. */
@@ -339,6 +337,11 @@ public final class MemberView implements PartitionView {
     /** Returns the parts of a segment that are not yet readable. */
     List<StreamSpan> findUnreceivedParts(LogEntry.Segment segment) {
         return inputs.collectSpans(segment.streams(), input -> input.coverage.findGaps(segment.from(), segment.to()));
+    }
+
+    /** Returns whether some part of a segment is readable already. */
+    boolean overlapsReceivedInput(LogEntry.Segment segment) {
+        return inputs.hasMatch(segment.streams(), input -> input.coverage.overlaps(segment.from(), segment.to()));
     }
 
     /** Makes a stored segment readable. */

@@ -169,7 +169,7 @@ public final class PartitionStore {
             columns = null;
             view.addLoggedStreams();
         } else if (entry instanceof LogEntry.Segment segment) {
-            if (mayContradictOffers(segment)) {
+            if (view.overlapsReceivedInput(segment) && mayContradictOffers(segment)) {
                 discardOffers();
             }
             view.addSegment(segment, originNanos);

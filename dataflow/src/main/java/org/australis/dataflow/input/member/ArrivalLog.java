@@ -88,25 +88,24 @@ final class ArrivalLog {
         return arrivals.get((int) (index - firstIndex));
     }
 
+    /** It may join {@code arrival} with one that was added since {@link #sealArrivals}. */
     void addArrival(PartitionView.LiveArrival arrival) {
         Span span = new Span(arrival.span().from(), arrival.span().to());
         Long index = unsealedIndexes.get(span);
-        if (index == null || getArrival(index).maxRowCount() + arrival.maxRowCount() > MAX_PUSHED_ROW_COUNT) {
+        if (index == null || arrival.maxRowCount() > MAX_PUSHED_ROW_COUNT - getArrival(index).maxRowCount()) {
             unsealedIndexes.put(span, getEndIndex());
-            arrivals.add(arrival);
+            arrivals.add(arrival.withSpan(
+                    new StreamSpan(BitSets.copySet(arrival.span().streams()), span.from(), span.to())));
             return;
         }
         PartitionView.LiveArrival earlier = getArrival(index);
+        earlier.span().streams().or(arrival.span().streams());
         arrivals.set(
                 (int) (index - firstIndex),
                 new PartitionView.LiveArrival(
-                        new StreamSpan(
-                                BitSets.uniteSets(
-                                        earlier.span().streams(), arrival.span().streams()),
-                                span.from(),
-                                span.to()),
+                        earlier.span(),
                         Math.min(earlier.originNanos(), arrival.originNanos()),
-                        arrival.arrivalNanos(),
+                        Math.max(earlier.arrivalNanos(), arrival.arrivalNanos()),
                         earlier.maxRowCount() + arrival.maxRowCount()));
     }
 

@@ -1,5 +1,6 @@
 package org.australis.dataflow.input.member;
 
+import org.australis.core.time.TimeGrid;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -31,12 +32,16 @@ final class PartitionPublisher implements PartitionView.Observer {
     private final PartitionView view;
     private final Supplier<List<TableEntry.Stream>> catalogStreams;
     private final Runnable urgentChangeListener;
+    private final BoundaryRounder rounder;
     private final ArrivalLog arrivals;
+    private final ProgressReader progressReader;
     private final List<Subscription> subscriptions = new ArrayList<>();
     private long arrivalCellIndex = Long.MIN_VALUE;
     private long sentCellIndex = Long.MIN_VALUE;
     private long nextTickNanos = Long.MIN_VALUE;
     private long nextCommitSendNanos = Long.MIN_VALUE;
+    private int slowestStream;
+    private boolean hasUrgentSubscription;
     private boolean isCommitCheckQueued;
     private boolean isClosed;
 
@@ -51,7 +56,10 @@ final class PartitionPublisher implements PartitionView.Observer {
         this.view = view;
         this.catalogStreams = catalogStreams;
         this.urgentChangeListener = urgentChangeListener;
+        TimeGrid grid = new TimeGrid(intervalNanos, 0);
+        rounder = new BoundaryRounder(view, grid);
         arrivals = new ArrivalLog(view);
+        progressReader = new ProgressReader(view, grid);
     }
 
     boolean isObserving(PartitionView currentView) {
@@ -60,18 +68,21 @@ final class PartitionPublisher implements PartitionView.Observer {
 
     Subscription addSubscription(Session session, InputRequest.Subscribe request) {
         subscriptions.add(new Subscription(clock, session, request, arrivals));
+        hasUrgentSubscription |= request.isUrgent();
         return subscriptions.getLast();
     }
 
     /** Sends what has changed to those subscriptions that satisfy {@code condition} and have credit. */
     void sendChanges(Predicate<Subscription> condition) {
-        arrivals.removeExpired(clock.monotonicNanos());
+        long now = clock.monotonicNanos();
+        arrivals.removeExpired(now);
+        rounder.publishSpans(now - scheduler.getNetworkLagNanos(), findMinDeadlineNanos(), arrivals::addArrival);
         List<Subscription> targets = subscriptions.stream()
                 .filter(condition)
                 .filter(Subscription::isWritable)
                 .toList();
         if (!targets.isEmpty()) {
-            InputMessage.Progress progress = ProgressReader.readProgress(view);
+            InputMessage.Progress progress = progressReader.readProgress(rounder.getHeldStreams());
             List<TableEntry.Stream> streams = catalogStreams.get();
             for (Subscription subscription : targets) {
                 subscription.sendCatalogStreams(streams);
@@ -79,6 +90,12 @@ final class PartitionPublisher implements PartitionView.Observer {
             }
             arrivals.sealArrivals();
         }
+    }
+
+    private long findMinDeadlineNanos() {
+        return subscriptions.stream()
+                .mapToLong(Subscription::getDeadlineNanos)
+                .reduce(PartitionView.ARRIVAL_HISTORY_NANOS, Math::min);
     }
 
     /** Call it twice per heartbeat interval. */
@@ -92,6 +109,9 @@ final class PartitionPublisher implements PartitionView.Observer {
 
     private void sendIfCellIsCommitted() {
         isCommitCheckQueued = false;
+        if (isSlowestStreamUnchanged()) {
+            return;
+        }
         long now = clock.monotonicNanos();
         long cellIndex = findCommittedCellIndex();
         boolean isLive = cellIndex <= arrivalCellIndex && cellIndex >= arrivalCellIndex - MAX_LIVE_LAG_CELL_COUNT;
@@ -103,12 +123,24 @@ final class PartitionPublisher implements PartitionView.Observer {
         }
     }
 
+    /** Also updates {@link #slowestStream}. */
     private long findCommittedCellIndex() {
-        long frontier = Timestamps.END;
+        long minFrontier = Timestamps.END;
         for (int index = 0; index < view.getStreams().size(); index = view.findEqualStreamsEnd(index)) {
-            frontier = Math.min(frontier, view.getStreams().get(index).getCommittedFrontier());
+            long frontier = view.getStreams().get(index).getCommittedFrontier();
+            if (frontier < minFrontier) {
+                minFrontier = frontier;
+                slowestStream = index;
+            }
         }
-        return Math.floorDiv(frontier, intervalNanos);
+        return Math.floorDiv(minFrontier, intervalNanos);
+    }
+
+    /** Returns whether the stream that was the slowest at the last pass over all streams has committed no further cell. */
+    private boolean isSlowestStreamUnchanged() {
+        return slowestStream < view.getStreams().size()
+                && Math.floorDiv(view.getStreams().get(slowestStream).getCommittedFrontier(), intervalNanos)
+                        <= sentCellIndex;
     }
 
     /** The subscriptions that have caught up since the last call have shared their encoded rows. */
@@ -120,6 +152,7 @@ final class PartitionPublisher implements PartitionView.Observer {
 
     boolean closeIfUnused() {
         subscriptions.removeIf(subscription -> !subscription.isOpen());
+        hasUrgentSubscription = subscriptions.stream().anyMatch(Subscription::isUrgent);
         if (subscriptions.isEmpty()) {
             close();
         }
@@ -135,7 +168,7 @@ final class PartitionPublisher implements PartitionView.Observer {
 
     @Override
     public void onArrival(PartitionView.LiveArrival arrival) {
-        arrivals.addArrival(arrival);
+        rounder.addArrival(arrival);
         arrivalCellIndex = Math.floorDiv(arrival.span().to(), intervalNanos);
         notifyUrgentChange();
     }
@@ -150,7 +183,7 @@ final class PartitionPublisher implements PartitionView.Observer {
     }
 
     private void notifyUrgentChange() {
-        if (subscriptions.stream().anyMatch(Subscription::isUrgent)) {
+        if (hasUrgentSubscription) {
             urgentChangeListener.run();
         }
     }

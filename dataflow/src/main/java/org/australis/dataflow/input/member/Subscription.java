@@ -54,6 +54,10 @@ final class Subscription {
         return request.isUrgent();
     }
 
+    long getDeadlineNanos() {
+        return request.maxAgeNanos();
+    }
+
     boolean isOpen() {
         return session.isOpen();
     }
