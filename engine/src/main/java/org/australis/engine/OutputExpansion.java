@@ -9,7 +9,6 @@ import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Expression;
-import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.ScalarFunction;
 
@@ -44,16 +43,12 @@ final class OutputExpansion {
                         ? Math.min(window.slide(), findSafeReductionDuration(node, inputDuration))
                         : findSafeReductionDuration(node, inputDuration);
             case PlanNode.GroupAggregate _, PlanNode.TopN _ -> findSafeReductionDuration(node, inputDuration);
-            case PlanNode.WindowAssign window -> window.size() > window.slide() ? 0 : inputDuration;
-            case PlanNode.IntervalJoin join -> emitsPairs(join.type()) ? 0 : inputDuration;
-            case PlanNode.TemporalJoin join -> emitsPairs(join.type()) ? 0 : inputDuration;
-            case PlanNode.ReferenceJoin join -> emitsPairs(join.type()) ? 0 : inputDuration;
             case PlanNode.Calc calc when widensRows(calc) -> Math.min(inputDuration, findOutputPeriod(calc));
             case PlanNode.Over _, PlanNode.OrderedOver _ ->
                 appendsText(node) || multipliesColumns(node)
                         ? Math.min(inputDuration, findOutputPeriod(node))
                         : inputDuration;
-            default -> inputDuration;
+            default -> node.properties().multipliesRows() ? 0 : inputDuration;
         };
     }
 
@@ -119,9 +114,5 @@ final class OutputExpansion {
             case Expression.Literal literal -> String.valueOf(literal.value()).length() > MAX_SAFE_LITERAL_LENGTH;
             default -> false;
         };
-    }
-
-    private static boolean emitsPairs(JoinType type) {
-        return type == JoinType.INNER || type == JoinType.LEFT;
     }
 }

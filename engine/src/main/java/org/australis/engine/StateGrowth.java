@@ -34,20 +34,12 @@ record StateGrowth(long tablePeriod, long emissionPeriod, int operatorCount, int
 
     private static IntStream streamColumnCounts(PlanNode node) {
         IntStream inputCounts = node.inputs().stream().flatMapToInt(StateGrowth::streamColumnCounts);
-        return switch (node) {
-            case PlanNode.Input _,
-                    PlanNode.Calc _,
-                    PlanNode.Union _,
-                    PlanNode.ReferenceJoin _,
-                    PlanNode.WindowAssign _ -> inputCounts;
-            default ->
-                IntStream.concat(
-                        inputCounts,
-                        IntStream.of(1
-                                + Math.max(
-                                        node.schema().size(),
-                                        node.inputs().getFirst().schema().size())));
-        };
+        if (!node.properties().hasState()) {
+            return inputCounts;
+        }
+        int columnCount =
+                Math.max(node.schema().size(), node.inputs().getFirst().schema().size());
+        return IntStream.concat(inputCounts, IntStream.of(1 + columnCount));
     }
 
     /** Returns the growth by {@code rows}, whose times are in {@code [from, limit)}. */

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.DataType;
 import org.australis.engine.aggregate.ReferenceAggregates;
+import org.australis.engine.operator.Operator;
 import org.australis.engine.operator.OperatorHarness;
 import org.australis.engine.operator.RandomRows;
 import org.australis.engine.operator.TestRow;
@@ -109,6 +110,20 @@ class OperatorCoverageTest {
         Set<Class<?>> coveredKinds = new HashSet<>(List.of(PlanNode.Input.class));
         listNodes().forEach(node -> coveredKinds.add(node.getClass()));
         assertThat(coveredKinds).containsExactlyInAnyOrder(PlanNode.class.getPermittedSubclasses());
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("listNodes")
+    void propertiesSayWhetherTheOperatorHasState(PlanNode node) {
+        PipelineOptions options = new PipelineOptions(-22, Map.of("r", generateBatch(3, 8)), Long.MAX_VALUE);
+        OperatorGraph graph = (OperatorGraph) PipelineCompiler.compile(node, options);
+        Operator operator = graph.vertices().getLast().factory().get();
+        for (int port = 0; port < node.inputs().size(); port++) {
+            operator.accept(port, generateBatch(port, 200), _ -> {});
+        }
+
+        assertThat(operator.estimateStateBytes() > 0)
+                .isEqualTo(node.properties().hasState());
     }
 
     @ParameterizedTest(name = "{index}")

@@ -51,12 +51,7 @@ public final class Forks {
     }
 
     private static boolean combinesInput(PlanNode node, int port) {
-        return switch (node) {
-            case PlanNode.Calc _, PlanNode.WindowAssign _, PlanNode.ReferenceJoin _, PlanNode.Union _ -> false;
-            case PlanNode.IntervalJoin join -> (port == 1 && !Monotonicity.isMonotonicJoin(join)) || isSelfJoin(join);
-            case PlanNode.TemporalJoin join -> port == 1 || isSelfJoin(join);
-            default -> true;
-        };
+        return node.properties().combinedPorts().contains(port) || isSelfJoin(node);
     }
 
     private static boolean isSelfJoin(PlanNode node) {

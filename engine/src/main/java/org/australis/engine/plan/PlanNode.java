@@ -20,6 +20,10 @@ public sealed interface PlanNode {
 
     List<PlanNode> inputs();
 
+    default NodeProperties properties() {
+        return NodeProperties.describeNode(this);
+    }
+
     /** The rows that arrive at one port of the fragment. */
     record Input(int port, Schema schema) implements PlanNode {
         @Override

@@ -82,11 +82,8 @@ public record QueryPlan(
     }
 
     private static boolean hasStartDependentState(PlanNode node) {
-        return switch (node) {
-            case PlanNode.SessionAssign _, PlanNode.ClusterAssign _, PlanNode.Throttle _ -> true;
-            case PlanNode.OrderedOver over when !over.hasTimeKey() -> true;
-            default -> node.inputs().stream().anyMatch(QueryPlan::hasStartDependentState);
-        };
+        return node.properties().history() == NodeProperties.History.SINCE_START
+                || node.inputs().stream().anyMatch(QueryPlan::hasStartDependentState);
     }
 
     private static Stream<StageInput> streamVersionScans(Stage stage, PlanNode node) {

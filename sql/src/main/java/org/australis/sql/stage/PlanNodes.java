@@ -12,9 +12,7 @@ final class PlanNodes {
 
     /** Returns whether the operator has one input and treats each of its rows independently. */
     static boolean isRowWise(PlanNode node) {
-        return node instanceof PlanNode.Calc
-                || node instanceof PlanNode.WindowAssign
-                || node instanceof PlanNode.ReferenceJoin;
+        return !node.properties().hasState() && !(node instanceof PlanNode.Input || node instanceof PlanNode.Union);
     }
 
     /** Returns the first operator at or below {@code node} that is not row-wise. */

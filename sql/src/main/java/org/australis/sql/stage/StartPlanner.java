@@ -10,6 +10,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.plan.TimeColumn;
 import org.australis.sql.logical.Lists;
 import org.australis.sql.physical.OperatorTree;
@@ -75,7 +76,14 @@ final class StartPlanner {
             case PlanNode.TemporalJoin join ->
                 extendDuration(
                         inputDuration, node, new TimeColumn(join.leftTime().index(), join.computeProbeDelay()), 0);
-            default -> Timestamps.add(inputDuration, times.computeLookback(node));
+            case PlanNode.Input _,
+                    PlanNode.Calc _,
+                    PlanNode.Union _,
+                    PlanNode.ReferenceJoin _,
+                    PlanNode.GroupAggregate _,
+                    PlanNode.TopN _,
+                    PlanNode.Over _,
+                    PlanNode.IntervalJoin _ -> Timestamps.add(inputDuration, times.computeLookback(node));
         };
     }
 
@@ -105,7 +113,17 @@ final class StartPlanner {
                 Timestamps.add(
                         outputLookback,
                         computeColumnLookback(join.left(), join.leftTime().index(), join.computeProbeDelay()));
-            default -> Timestamps.add(outputLookback, times.computeLookback(node));
+            case PlanNode.Input _,
+                    PlanNode.Calc _,
+                    PlanNode.Union _,
+                    PlanNode.ReferenceJoin _,
+                    PlanNode.WindowAssign _,
+                    PlanNode.WindowAggregate _,
+                    PlanNode.GroupAggregate _,
+                    PlanNode.TopN _,
+                    PlanNode.Over _,
+                    PlanNode.OrderedOver _,
+                    PlanNode.IntervalJoin _ -> Timestamps.add(outputLookback, times.computeLookback(node));
         };
         return node.inputs().stream()
                 .mapToLong(input -> computeInputLookback(input, lookback))
