@@ -19,6 +19,7 @@ import org.australis.lab.skywatch.deployed.DeployedBenchmark;
 import org.australis.lab.skywatch.deployed.FaultTimes;
 import org.australis.lab.skywatch.report.BenchmarkReport;
 import org.australis.lab.skywatch.report.ReportBuilder;
+import org.australis.lab.skywatch.run.Boundaries;
 import org.australis.lab.skywatch.run.QueryPart;
 import org.australis.lab.skywatch.run.RegionLoad;
 import org.australis.lab.skywatch.run.RunListener;
@@ -60,6 +61,14 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
 
     @Option(names = "--streams-per-site", paramLabel = "N", description = "Default: 50, or 3000 streams in 12 regions.")
     int streamsPerSite = SkyWatchTraffic.BEAMS_PER_SITE;
+
+    @Option(
+            names = "--boundaries",
+            paramLabel = "KIND",
+            description =
+                    "aligned (the default): each site sends one segment per 50 ms. independent: each stream sends its own,"
+                            + " every 100 ms at a random phase.")
+    Boundaries boundaries = Boundaries.ALIGNED;
 
     @Option(
             names = "--burst-rate",
@@ -320,6 +329,7 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
                 workload.rate,
                 burstRate,
                 streamsPerSite,
+                boundaries,
                 processOptions.createClusterOptions(regionCount, regionNodeCount, WanProfile.RING),
                 SkyWatchWorkload.listQueries(regionCount, workload.queryPattern, workload.queryCount).stream()
                         .map(query -> SkyWatchWorkload.placeChains(query, queryRegions))

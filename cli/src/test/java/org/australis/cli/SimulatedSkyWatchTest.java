@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.skywatch.report.BenchmarkReport;
+import org.australis.lab.skywatch.run.Boundaries;
 import org.australis.lab.skywatch.run.RunOptions;
 import org.australis.lab.skywatch.run.Scenario;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
@@ -46,6 +47,7 @@ class SimulatedSkyWatchTest {
                 3000,
                 0,
                 SkyWatchTraffic.BEAMS_PER_SITE,
+                Boundaries.ALIGNED,
                 new LocalClusterOptions(REGION_COUNT, 2, WanProfile.RING),
                 SkyWatchWorkload.listQueries(REGION_COUNT, Pattern.compile("_00|alert_01")).stream()
                         .map(query -> SkyWatchWorkload.placeChains(query, queryRegions))

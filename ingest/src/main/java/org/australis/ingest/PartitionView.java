@@ -1,6 +1,5 @@
 package org.australis.ingest;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -12,6 +11,7 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamSpan;
 
@@ -57,15 +57,26 @@ public interface PartitionView {
      * @param originNanos when the source first sent it, on the local monotonic clock
      * @param arrivalNanos when it became readable, on the same clock
      * @param maxRowCount the rows of the segment that it is part of
+     * @param rowsEnd a time after all of its rows
      */
-    record LiveArrival(StreamSpan span, long originNanos, long arrivalNanos, int maxRowCount) {
+    record LiveArrival(StreamSpan span, long originNanos, long arrivalNanos, int maxRowCount, long rowsEnd) {
         public LiveArrival withSpan(StreamSpan newSpan) {
-            return new LiveArrival(newSpan, originNanos, arrivalNanos, maxRowCount);
+            return new LiveArrival(newSpan, originNanos, arrivalNanos, maxRowCount, rowsEnd);
+        }
+
+        /** Returns an arrival of {@code joinedSpan}, which has no other rows than this arrival and {@code other}. */
+        public LiveArrival joinArrival(LiveArrival other, StreamSpan joinedSpan) {
+            return new LiveArrival(
+                    joinedSpan,
+                    Math.min(originNanos, other.originNanos),
+                    Math.max(arrivalNanos, other.arrivalNanos),
+                    Math.clamp((long) maxRowCount + other.maxRowCount, 0, Integer.MAX_VALUE),
+                    Math.max(rowsEnd, other.rowsEnd));
         }
     }
 
     /** Some rows of a segment of {@code streams}. In a table without a stream column, that is one stream. */
-    record StreamRows(BitSet streams, Batch rows) {}
+    record StreamRows(StreamSet streams, Batch rows) {}
 
     /**
      * Receives changes for as long as every row that was readable stays readable, and equal to what commits. Callbacks must be

@@ -3,10 +3,10 @@ package org.australis.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
-import java.util.BitSet;
 import org.australis.core.batch.Batch;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.store.SegmentRows;
 import org.australis.testkit.SimulatedDisk;
@@ -23,7 +23,7 @@ class DamagedOfferTest {
         PartitionStore store = cluster.findMember(backup.getName()).getStore();
         long from = site.getBoundary() + 2 * SECOND;
         Batch rows = site.generateRows(from, from + SECOND);
-        BitSet streams = new BitSet();
+        StreamSet streams = new StreamSet();
         streams.set(0, store.getCommitted().getStreams().size());
         store.offer(
                 SegmentRows.encode(LogEntry.Segment.describe(streams, from, from + SECOND, rows), rows)

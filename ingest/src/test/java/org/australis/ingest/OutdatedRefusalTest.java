@@ -6,11 +6,11 @@ import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.australis.client.source.SourceSender;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.testkit.SimulatedNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,7 +19,7 @@ class OutdatedRefusalTest {
     private final IngestCluster cluster = new IngestCluster(11);
     private final TestSite site = cluster.createSite(0, IngestCluster.HOME);
     private final List<String> names = IngestCluster.listStreamNames(0);
-    private final BitSet streams = new BitSet();
+    private final StreamSet streams = new StreamSet();
     private String primary;
 
     @BeforeEach

@@ -1,11 +1,11 @@
 package org.australis.ingest;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamSpan;
 
@@ -33,7 +33,7 @@ public final class ViewReads {
     }
 
     private static StreamSpan createSpan(PartitionView view, long from, long to) {
-        BitSet streams = new BitSet();
+        StreamSet streams = new StreamSet();
         streams.set(0, view.getStreams().size());
         return new StreamSpan(streams, from, to);
     }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
@@ -20,7 +20,7 @@ class WorkerReadTest {
 
     @Test
     void selectsStreamsAndTimesWhoseColumnsAreNotNeeded() {
-        StreamSpan span = new StreamSpan(BitSet.valueOf(new long[] {0b100}), TestSite.TICK, 4 * TestSite.TICK - 1);
+        StreamSpan span = new StreamSpan(StreamSet.fromIndexes(2), TestSite.TICK, 4 * TestSite.TICK - 1);
 
         assertThat(cluster
                         .await(view.readStreamsAsynchronously(

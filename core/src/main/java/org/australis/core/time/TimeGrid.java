@@ -16,6 +16,12 @@ public record TimeGrid(long width, long phase) {
                 : time - Math.floorMod(time - phase, width);
     }
 
+    /** Returns the first time of the grid at or after {@code time}. The ends of time are their own result. */
+    public long roundUp(long time) {
+        long earlierTime = roundDown(time);
+        return earlierTime == time ? time : Timestamps.add(earlierTime, width);
+    }
+
     /** Returns a grid that has all times of this one, and a width of at most {@code maxWidth}. */
     public TimeGrid limitWidth(long maxWidth) {
         return width <= maxWidth ? this : new TimeGrid(Timestamps.computeGcd(width, maxWidth), phase);

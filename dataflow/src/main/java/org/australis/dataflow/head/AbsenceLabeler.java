@@ -1,7 +1,6 @@
 package org.australis.dataflow.head;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,6 +10,7 @@ import java.util.Set;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.AbsentSpan;
 import org.australis.dataflow.feed.Label;
+import org.australis.ingest.log.StreamSet;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ final class AbsenceLabeler {
     private record Key(
             StreamIndex index,
             List<StreamSpans.Run> absentRuns,
-            BitSet uncommittedStreams,
+            StreamSet uncommittedStreams,
             Map<StreamIndex.Site, Long> unreadSiteStarts) {}
 
     private final HeadProgram program;
@@ -60,8 +60,8 @@ final class AbsenceLabeler {
     /** Returns the label of the next step of {@code lane}, which lacks {@code absentStreams}. It is never stable. */
     Label labelStep(
             Lane lane,
-            BitSet absentStreams,
-            BitSet uncommittedStreams,
+            StreamSet absentStreams,
+            StreamSet uncommittedStreams,
             Map<StreamIndex.Site, Long> unreadSiteStarts,
             StreamIndex index) {
         StreamSpans absences = lane.getAbsences().createCopy();
@@ -81,24 +81,25 @@ final class AbsenceLabeler {
         StreamIndex index = key.index();
         List<AbsentSpan> spans = new ArrayList<>();
         List<StreamSpans.Run> namedRuns = new ArrayList<>();
-        BitSet namedStreams = new BitSet();
+        StreamSet namedStreams = new StreamSet();
         expiry = Timestamps.END;
         for (StreamSpans.Run run : joinRunsByStream(key.absentRuns()).reversed()) {
             for (int port = 0; port < completeUntil.size(); port++) {
-                BitSet streams = index.selectPort(port, run.streams());
+                StreamSet streams = index.selectPort(port, run.streams());
                 long start = Math.max(run.from(), completeUntil.get(port));
                 long lookback = program.getLookback(port);
                 if (streams.isEmpty() || start >= run.to() || Timestamps.add(run.to(), lookback) <= from) {
                     continue;
                 }
-                if (!StreamSets.isSubset(streams, namedStreams)) {
+                if (!StreamSet.isSubset(streams, namedStreams)) {
                     namedStreams.or(streams);
                     expiry = Math.min(expiry, Timestamps.add(run.to(), lookback));
                 }
                 namedRuns.add(new StreamSpans.Run(streams, start, run.to()));
-                BitSet knownStreams = index.convertToTable(port, streams);
+                StreamSet knownStreams = index.convertToTable(port, streams);
                 if (!knownStreams.isEmpty()) {
-                    spans.add(AbsentSpan.create(index.getScan(port), knownStreams, start, run.to(), lookback));
+                    spans.add(
+                            AbsentSpan.create(index.getScan(port), knownStreams.toBitSet(), start, run.to(), lookback));
                 }
             }
         }
@@ -123,29 +124,30 @@ final class AbsenceLabeler {
     /** Returns the maximal spans of each stream in the order of their ends. Streams with equal spans share a run. */
     private static List<StreamSpans.Run> joinRunsByStream(List<StreamSpans.Run> runs) {
         List<StreamSpans.Run> joined = new ArrayList<>();
-        Map<Long, BitSet> openStreamsByStart = new LinkedHashMap<>();
-        BitSet continued = StreamSets.EMPTY;
+        Map<Long, StreamSet> openStreamsByStart = new LinkedHashMap<>();
+        StreamSet continued = StreamSet.EMPTY;
         for (int position = 0; position < runs.size(); position++) {
             StreamSpans.Run run = runs.get(position);
-            openStreamsByStart.put(run.from(), StreamSets.computeDifference(run.streams(), continued));
-            BitSet next = position + 1 < runs.size() && runs.get(position + 1).from() == run.to()
-                    ? runs.get(position + 1).streams()
-                    : StreamSets.EMPTY;
-            BitSet ended = StreamSets.computeDifference(run.streams(), next);
+            openStreamsByStart.put(run.from(), StreamSet.subtractSet(run.streams(), continued));
+            StreamSet next =
+                    position + 1 < runs.size() && runs.get(position + 1).from() == run.to()
+                            ? runs.get(position + 1).streams()
+                            : StreamSet.EMPTY;
+            StreamSet ended = StreamSet.subtractSet(run.streams(), next);
             openStreamsByStart.replaceAll((start, streams) -> {
                 if (streams.intersects(ended)) {
-                    joined.add(new StreamSpans.Run(StreamSets.computeIntersection(streams, ended), start, run.to()));
+                    joined.add(new StreamSpans.Run(StreamSet.intersectSets(streams, ended), start, run.to()));
                 }
-                return StreamSets.computeDifference(streams, ended);
+                return StreamSet.subtractSet(streams, ended);
             });
-            openStreamsByStart.values().removeIf(BitSet::isEmpty);
-            continued = StreamSets.computeDifference(run.streams(), ended);
+            openStreamsByStart.values().removeIf(StreamSet::isEmpty);
+            continued = StreamSet.subtractSet(run.streams(), ended);
         }
         return joined;
     }
 
     private List<MissingInput> describeMissingInput(
-            Key key, BitSet absentStreams, List<StreamSpans.Run> absentRuns, long from) {
+            Key key, StreamSet absentStreams, List<StreamSpans.Run> absentRuns, long from) {
         List<MissingInput> entries = new ArrayList<>();
         for (StreamIndex.Region region : key.index().getRegions()) {
             if (absentStreams.intersects(region.streams())) {
@@ -171,8 +173,8 @@ final class AbsenceLabeler {
 
     /** Only a committed frontier of {@code region} shows that its partition has no fence that the head has not received. */
     private static MissingInput describeStreams(
-            MissingInput.Cause cause, Key key, StreamIndex.Region region, BitSet streams, long since) {
-        BitSet selected = StreamSets.computeIntersection(region.streams(), streams);
+            MissingInput.Cause cause, Key key, StreamIndex.Region region, StreamSet streams, long since) {
+        StreamSet selected = StreamSet.intersectSets(region.streams(), streams);
         return new MissingInput(
                 cause,
                 region.table(),
@@ -183,8 +185,8 @@ final class AbsenceLabeler {
                 "",
                 since,
                 key.index().hasUnknownStreams(selected)
-                        || StreamSets.isSubset(
-                                region.knownStreams(), StreamSets.computeUnion(streams, key.uncommittedStreams())));
+                        || StreamSet.isSubset(
+                                region.knownStreams(), StreamSet.uniteSets(streams, key.uncommittedStreams())));
     }
 
     /** An entry that continues one of the last label keeps its start, which may be before the lookback. */

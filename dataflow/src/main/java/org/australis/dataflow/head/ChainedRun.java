@@ -1,7 +1,6 @@
 package org.australis.dataflow.head;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +31,7 @@ import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.FragmentProgram;
 import org.australis.dataflow.step.LaneMemory;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.ingest.log.StreamSet;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
@@ -318,8 +318,8 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     private boolean hasTimelyStream() {
         long dueFrontier = union.getTimeline().getOverdueFrontier();
         return union.getInputs().getReaders().stream()
-                .anyMatch(reader ->
-                        !StreamSets.isSubset(reader.getStreams(), reader.findUncommittedStreams(dueFrontier)));
+                .anyMatch(
+                        reader -> !StreamSet.isSubset(reader.getStreams(), reader.findUncommittedStreams(dueFrontier)));
     }
 
     private boolean lacksInput() {
@@ -339,9 +339,9 @@ final class ChainedRun extends Head implements LocalReplica, ProducerFeeds.Liste
     }
 
     /** Returns the streams of which no reachable member has the instant before {@code end}. */
-    private BitSet findUnavailableStreams(long end) {
+    private StreamSet findUnavailableStreams(long end) {
         return end == Timestamps.BEGINNING
-                ? StreamSets.EMPTY
+                ? StreamSet.EMPTY
                 : union.findCoverage(end - 1, end).unavailable();
     }
 

@@ -2,7 +2,6 @@ package org.australis.dataflow.head;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,13 +13,14 @@ import java.util.function.UnaryOperator;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.ingest.log.StreamSet;
 
 /** The live input of a head, from its arrival until its deadline. A deadline counts from the moment at which the source sent it. */
 final class DeadlineQueue {
     /** By default, a table admits input that is this far ahead of the clock. */
     private static final long MAX_LEAD = 60 * Timestamps.SECOND;
 
-    private record LiveSpan(BitSet streams, long from, long to, long originNanos) {}
+    private record LiveSpan(StreamSet streams, long from, long to, long originNanos) {}
 
     private final OriginTimeline timeline;
     private final List<LiveSpan> arrivals = new ArrayList<>();
@@ -70,7 +70,7 @@ final class DeadlineQueue {
         return time < backlogEnd && timeline.findOrigin(backlogEnd) != OriginTimeline.NO_ORIGIN;
     }
 
-    void addLiveSpan(BitSet streams, long from, long to, long originNanos) {
+    void addLiveSpan(StreamSet streams, long from, long to, long originNanos) {
         arrivals.add(new LiveSpan(streams, from, to, originNanos));
     }
 
@@ -100,13 +100,13 @@ final class DeadlineQueue {
         }
         timeline.advanceClock(nowNanos);
         long stableFrontier = lanes.getStableLane().getFrontier();
-        Map<Span, BitSet> overdueStreamsBySpan = new LinkedHashMap<>();
+        Map<Span, StreamSet> overdueStreamsBySpan = new LinkedHashMap<>();
         while (!pendingSpans.isEmpty()
                 && (pendingSpans.element().to() <= stableFrontier || findNextDeadline() <= nowNanos)) {
             LiveSpan span = pendingSpans.remove();
             if (span.to() > stableFrontier) {
                 overdueStreamsBySpan
-                        .computeIfAbsent(new Span(span.from(), span.to()), _ -> new BitSet())
+                        .computeIfAbsent(new Span(span.from(), span.to()), _ -> new StreamSet())
                         .or(span.streams());
             }
         }
@@ -120,7 +120,7 @@ final class DeadlineQueue {
                 : Timestamps.add(pendingSpans.element().originNanos(), timeline.getDeadlineNanos());
     }
 
-    void renumberStreams(UnaryOperator<BitSet> mapping) {
+    void renumberStreams(UnaryOperator<StreamSet> mapping) {
         arrivals.addAll(pendingSpans);
         pendingSpans.clear();
         arrivals.replaceAll(

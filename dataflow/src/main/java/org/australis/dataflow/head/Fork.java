@@ -1,6 +1,6 @@
 package org.australis.dataflow.head;
 
-import java.util.BitSet;
+import org.australis.ingest.log.StreamSet;
 
 /**
  * How a new lane continues its parent.
@@ -12,4 +12,5 @@ import java.util.BitSet;
  * @param omissionEnd before this time, it omits them even where they are available
  * @param startsEmpty whether the parent's state cannot affect its output
  */
-record Fork(long start, long outputFrom, long dueEnd, BitSet omittedStreams, long omissionEnd, boolean startsEmpty) {}
+record Fork(
+        long start, long outputFrom, long dueEnd, StreamSet omittedStreams, long omissionEnd, boolean startsEmpty) {}

@@ -1,8 +1,8 @@
 package org.australis.dataflow.head;
 
-import java.util.BitSet;
 import java.util.function.UnaryOperator;
 import org.australis.core.time.Timestamps;
+import org.australis.ingest.log.StreamSet;
 
 /** An append-only sequence of steps: its position, and exactly which input it has lacked. It holds no operator state. */
 final class Lane {
@@ -31,7 +31,7 @@ final class Lane {
     private StreamSpans stepAbsences = new StreamSpans();
 
     private State state = State.BLOCKED;
-    private BitSet omittedStreams = StreamSets.EMPTY;
+    private StreamSet omittedStreams = StreamSet.EMPTY;
     private long cursor;
     private long outputFrom;
     private long dueEnd = Timestamps.BEGINNING;
@@ -54,7 +54,7 @@ final class Lane {
     }
 
     /** Returns a lane that lacks {@code allStreams} from this one's cursor until the start of {@code fork}. */
-    Lane createChild(int childNumber, Fork fork, BitSet allStreams, long nowNanos) {
+    Lane createChild(int childNumber, Fork fork, StreamSet allStreams, long nowNanos) {
         Lane child = new Lane(childNumber, lookback, absences.createCopy(), fork.start(), fork.outputFrom());
         child.omittedStreams = fork.omittedStreams();
         child.omissionEnd = fork.omissionEnd();
@@ -118,13 +118,13 @@ final class Lane {
     }
 
     /** Returns the streams for which the lane does not wait. */
-    BitSet getOmittedStreams() {
+    StreamSet getOmittedStreams() {
         return omittedStreams;
     }
 
     /** Returns the streams that the next step omits even if they are available. */
-    BitSet getExcludedStreams() {
-        return cursor < omissionEnd ? omittedStreams : StreamSets.EMPTY;
+    StreamSet getExcludedStreams() {
+        return cursor < omissionEnd ? omittedStreams : StreamSet.EMPTY;
     }
 
     /** Returns the absent input that can affect the output from the frontier on. */
@@ -141,7 +141,7 @@ final class Lane {
     boolean hasAllInputOf(Lane other) {
         StreamSpans otherAbsences = other.absences.createCopy();
         otherAbsences.addSpan(other.omittedStreams, other.cursor, cursor);
-        return StreamSets.isSubset(omittedStreams, other.omittedStreams)
+        return StreamSet.isSubset(omittedStreams, other.omittedStreams)
                 && absences.isSubsetOf(otherAbsences, getLookbackStart(), cursor);
     }
 
@@ -150,8 +150,8 @@ final class Lane {
         skippedEnd = Math.max(skippedEnd, end);
     }
 
-    void awaitStreams(BitSet streams) {
-        omittedStreams = StreamSets.computeDifference(omittedStreams, streams);
+    void awaitStreams(StreamSet streams) {
+        omittedStreams = StreamSet.subtractSet(omittedStreams, streams);
     }
 
     void beginStep(StepPlan plan) {
@@ -160,7 +160,7 @@ final class Lane {
     }
 
     void recordStep(long to, long nowNanos) {
-        omittedStreams = StreamSets.EMPTY;
+        omittedStreams = StreamSet.EMPTY;
         for (StreamSpans.Run run : stepAbsences.listRuns(cursor, to)) {
             absences.addSpan(run.streams(), run.from(), run.to());
             omittedStreams = run.streams();
@@ -178,14 +178,14 @@ final class Lane {
         outputFrom = newOutputFrom;
     }
 
-    void renumberStreams(UnaryOperator<BitSet> mapping) {
+    void renumberStreams(UnaryOperator<StreamSet> mapping) {
         omittedStreams = mapping.apply(omittedStreams);
         absences.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
         stepAbsences.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
     }
 
     /** Records that the lane has not read {@code streams}, which begin at {@code start}. */
-    void addStreams(BitSet streams, long start) {
+    void addStreams(StreamSet streams, long start) {
         absences.addSpan(streams, Math.max(start, getLookbackStart()), cursor);
         stepAbsences.addSpan(streams, start, Timestamps.END);
     }

@@ -13,6 +13,7 @@ import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.step.Bucket;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.WorkMeter;
+import org.australis.ingest.log.StreamSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -307,7 +308,7 @@ final class LaneDriver implements StepExecutor.Listener {
 
     /** Returns whether a read waits for input that has become absent, or at too low a priority. */
     private boolean isReadOutdated(LaneStep step, StepPlan newPlan) {
-        return !StreamSets.isSubset(newPlan.absentStreams(), step.getPlan().absentStreams())
+        return !StreamSet.isSubset(newPlan.absentStreams(), step.getPlan().absentStreams())
                 || (step.isBacklogRead() && !policy.findPriority(step.getLane()).isBacklog());
     }
 
@@ -353,7 +354,7 @@ final class LaneDriver implements StepExecutor.Listener {
         StepPlan plan = new StepPlan(
                 from,
                 from < state.getOutputFrontier() ? Math.min(limit, state.getOutputFrontier()) : limit,
-                StreamSets.EMPTY,
+                StreamSet.EMPTY,
                 false,
                 false);
         if (from >= plan.limit()) {

@@ -1,6 +1,6 @@
 package org.australis.dataflow.head;
 
-import java.util.BitSet;
+import org.australis.ingest.log.StreamSet;
 
 /** What the lane rule knows about the streams of a query. */
 interface LaneInput {
@@ -10,9 +10,9 @@ interface LaneInput {
      * @param unbuffered the streams whose rows this node does not hold
      * @param unavailable those of them that it cannot fetch either
      */
-    record Coverage(long to, BitSet unbuffered, BitSet unavailable) {}
+    record Coverage(long to, StreamSet unbuffered, StreamSet unavailable) {}
 
-    BitSet getStreams();
+    StreamSet getStreams();
 
     /** Returns the time before which all input is committed. */
     long getStableFrontier();

@@ -1,7 +1,6 @@
 package org.australis.dataflow.head;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -9,6 +8,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.time.Timestamps;
+import org.australis.ingest.log.StreamSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,7 +183,7 @@ final class LaneSet {
     }
 
     /** Records that live input of {@code streams} has arrived up to {@code to}. Lanes wait again for streams that keep up. */
-    void recordLiveInput(BitSet streams, long to) {
+    void recordLiveInput(StreamSet streams, long to) {
         if (to > overdueFrontier) {
             for (Lane lane : lanes) {
                 if (lane.getCursor() >= to) {
@@ -194,7 +194,7 @@ final class LaneSet {
     }
 
     /** Records that the deadline of live input has passed. */
-    void recordDeadline(BitSet streams, long from, long to) {
+    void recordDeadline(StreamSet streams, long from, long to) {
         overdueFrontier = Math.max(overdueFrontier, to);
         long start = Math.max(from, getStableLane().getFrontier());
         if (readInput.hasRunWith(streams, start, to)) {
@@ -202,7 +202,7 @@ final class LaneSet {
         }
         for (StreamSpans.Run run : readInput.listRuns(start, to)) {
             overdueInput.addSpan(streams, start, run.from());
-            overdueInput.addSpan(StreamSets.computeDifference(streams, run.streams()), run.from(), run.to());
+            overdueInput.addSpan(StreamSet.subtractSet(streams, run.streams()), run.from(), run.to());
             start = run.to();
         }
         overdueInput.addSpan(streams, start, to);
@@ -216,7 +216,7 @@ final class LaneSet {
         long warmUpEnd = from < lane.getFrontier() ? lane.getFrontier() : Timestamps.END;
         if (lane.equals(getStableLane())) {
             long limit = Math.min(input.getStableFrontier(), warmUpEnd);
-            return from < limit ? new StepPlan(from, limit, StreamSets.EMPTY, false, limit < warmUpEnd) : null;
+            return from < limit ? new StepPlan(from, limit, StreamSet.EMPTY, false, limit < warmUpEnd) : null;
         }
         if (lane.getFrontier() >= input.getVersionEnd()) {
             return null;
@@ -230,16 +230,16 @@ final class LaneSet {
         if (from >= liveFrontier || !isStableLaneLate()) {
             return null;
         }
-        if (!StreamSets.isSubset(findUnavailableStreams(from), lane.getOmittedStreams())) {
+        if (!StreamSet.isSubset(findUnavailableStreams(from), lane.getOmittedStreams())) {
             return null;
         }
         LaneInput.Coverage coverage = input.findCoverage(from, Math.min(liveFrontier, planLimit));
-        BitSet absentStreams = StreamSets.computeUnion(
+        StreamSet absentStreams = StreamSet.uniteSets(
                 lane.getExcludedStreams(),
                 isRestoringHistory(lane)
                         ? coverage.unavailable()
-                        : StreamSets.computeIntersection(coverage.unbuffered(), lane.getOmittedStreams()));
-        boolean needsFetch = !StreamSets.isSubset(coverage.unbuffered(), absentStreams);
+                        : StreamSet.intersectSets(coverage.unbuffered(), lane.getOmittedStreams()));
+        boolean needsFetch = !StreamSet.isSubset(coverage.unbuffered(), absentStreams);
         long limit = coverage.to();
         if (isRestoringHistory(lane)
                 && lane.getState() != Lane.State.FETCHING
@@ -248,7 +248,7 @@ final class LaneSet {
                     lane, absentStreams, Math.min(liveFrontier, planLimit), Math.min(liveFrontier, end));
         }
         boolean isLast = limit == liveFrontier
-                || !StreamSets.isSubset(input.findCoverage(limit, limit + 1).unbuffered(), absentStreams);
+                || !StreamSet.isSubset(input.findCoverage(limit, limit + 1).unbuffered(), absentStreams);
         return new StepPlan(from, limit, absentStreams, needsFetch, isLast);
     }
 
@@ -263,7 +263,7 @@ final class LaneSet {
             discardBeforeStableFrontier();
             return;
         }
-        BitSet readStreams = StreamSets.computeDifference(input.getStreams(), lane.getOmittedStreams());
+        StreamSet readStreams = StreamSet.subtractSet(input.getStreams(), lane.getOmittedStreams());
         if (!lane.equals(getForemostLane()) && !readInput.hasRunWith(readStreams, previousFrontier, to)) {
             revisedInputEnd = Math.max(revisedInputEnd, to);
         }
@@ -323,7 +323,7 @@ final class LaneSet {
     }
 
     /** Applies a change of the stream indexes. */
-    void renumberStreams(UnaryOperator<BitSet> mapping) {
+    void renumberStreams(UnaryOperator<StreamSet> mapping) {
         readInput.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
         overdueInput.updateSpan(Timestamps.BEGINNING, Timestamps.END, mapping);
         staleness.renumberStreams(mapping);
@@ -331,7 +331,7 @@ final class LaneSet {
     }
 
     /** Records that no lane has read {@code streams}, which begin at {@code start}. */
-    void addStreams(BitSet streams, long start) {
+    void addStreams(StreamSet streams, long start) {
         Stream.concat(lanes.stream(), snapshots.stream()).forEach(lane -> lane.addStreams(streams, start));
     }
 
@@ -391,7 +391,7 @@ final class LaneSet {
     }
 
     /** Returns whether a trailing lane that reads {@code readStreams} could only repeat the output of the foremost lane. */
-    private boolean isRepeatingOutput(Lane lane, BitSet readStreams) {
+    private boolean isRepeatingOutput(Lane lane, StreamSet readStreams) {
         Lane foremost = getForemostLane();
         return lanes.size() > 2
                 && lane.equals(lanes.get(lanes.size() - 2))
@@ -442,7 +442,7 @@ final class LaneSet {
         if (!isRoot && (isRefreshing || isCatchingUp) && from >= getStableLane().getFrontier()) {
             fork = omitLaggingStreams(fork, parent, end);
         }
-        if ((!isRoot && StreamSets.isSubset(fork.omittedStreams(), parent.getOmittedStreams()))
+        if ((!isRoot && StreamSet.isSubset(fork.omittedStreams(), parent.getOmittedStreams()))
                 || !tryAddChild(parent, fork, nowNanos)) {
             return false;
         }
@@ -457,11 +457,11 @@ final class LaneSet {
      * such a source, the result omits that until {@code end}. Its output begins later, so that the parent does not pass it in a fetch.
      */
     private Fork omitLaggingStreams(Fork fork, Lane parent, long end) {
-        BitSet lagging = StreamSets.computeIntersection(
+        StreamSet lagging = StreamSet.intersectSets(
                 findUnavailableStreams(Timestamps.add(fork.start(), NEAR_DISTANCE)), findUnavailableStreams(end - 1));
-        BitSet omitted = StreamSets.computeUnion(fork.omittedStreams(), lagging);
+        StreamSet omitted = StreamSet.uniteSets(fork.omittedStreams(), lagging);
         long outputFrom = Math.min(fork.outputFrom() / 2 + end / 2, Timestamps.add(fork.outputFrom(), HORIZON));
-        return StreamSets.isSubset(lagging, parent.getOmittedStreams()) || fork.start() < Timestamps.MIN_ROW_TIME
+        return StreamSet.isSubset(lagging, parent.getOmittedStreams()) || fork.start() < Timestamps.MIN_ROW_TIME
                 ? fork
                 : new Fork(fork.start(), outputFrom, fork.dueEnd(), omitted, end, false);
     }
@@ -470,11 +470,11 @@ final class LaneSet {
      * Returns how far a step for the history can read all but {@code absentStreams}: towards {@code limit}, so that it fetches ahead, and past
      * other changes before {@code minLimit}. A step that ended at the start of the buffer or of a lagging source's absence would never gain on it.
      */
-    private long findHistoryStepLimit(Lane lane, BitSet absentStreams, long minLimit, long limit) {
+    private long findHistoryStepLimit(Lane lane, StreamSet absentStreams, long minLimit, long limit) {
         long end = lane.getCursor();
         while (end < minLimit) {
             LaneInput.Coverage coverage = input.findCoverage(end, end == lane.getCursor() ? limit : minLimit);
-            if (!absentStreams.equals(StreamSets.computeUnion(coverage.unavailable(), lane.getExcludedStreams()))) {
+            if (!absentStreams.equals(StreamSet.uniteSets(coverage.unavailable(), lane.getExcludedStreams()))) {
                 break;
             }
             end = coverage.to();
@@ -482,7 +482,7 @@ final class LaneSet {
         return end;
     }
 
-    private BitSet findUnavailableStreams(long time) {
+    private StreamSet findUnavailableStreams(long time) {
         return input.findCoverage(time, time + 1).unavailable();
     }
 
@@ -505,9 +505,8 @@ final class LaneSet {
                         .anyMatch(run -> run.streams().intersects(coverage.unbuffered()));
         if (!needsFetch
                 && lookback > HORIZON
-                && !StreamSets.isSubset(
-                        coverage.unbuffered(),
-                        StreamSets.computeUnion(coverage.unavailable(), lane.getOmittedStreams()))) {
+                && !StreamSet.isSubset(
+                        coverage.unbuffered(), StreamSet.uniteSets(coverage.unavailable(), lane.getOmittedStreams()))) {
             lane.recordSkippedInput(coverage.to());
         }
         return new StepPlan(
@@ -568,7 +567,7 @@ final class LaneSet {
         }
         LaneInput.Coverage coverage = input.findCoverage(lane.getCursor(), lane.getCursor() + 1);
         return lane.getCursor() >= lane.getDueEnd()
-                && !StreamSets.isSubset(
+                && !StreamSet.isSubset(
                         lane.equals(getForemostLane()) ? coverage.unbuffered() : coverage.unavailable(),
                         lane.getOmittedStreams());
     }
@@ -638,7 +637,7 @@ final class LaneSet {
                 || (other.hasSkippedInput()
                         && !lane.hasSkippedInput()
                         && other.getCursor() >= other.getDueEnd()
-                        && StreamSets.isSubset(lane.getOmittedStreams(), other.getOmittedStreams()));
+                        && StreamSet.isSubset(lane.getOmittedStreams(), other.getOmittedStreams()));
     }
 
     private void takeDueSnapshot(Lane lane, long nowNanos) {

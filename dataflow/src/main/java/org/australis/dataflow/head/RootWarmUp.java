@@ -1,11 +1,11 @@
 package org.australis.dataflow.head;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.australis.core.time.Timestamps;
+import org.australis.ingest.log.StreamSet;
 
 /**
  * The input that a stable state has in one scan of a table, and that another scan of that table must still read. Output that lacks any of
@@ -53,7 +53,7 @@ final class RootWarmUp {
     }
 
     /** Returns whether {@code selector} yields a stream for some of this input. */
-    boolean hasGap(ScanInputs inputs, Function<LaneInput.Coverage, BitSet> selector) {
+    boolean hasGap(ScanInputs inputs, Function<LaneInput.Coverage, StreamSet> selector) {
         for (PortSpan span : spans) {
             for (long time = span.from(); time < span.to(); ) {
                 LaneInput.Coverage coverage = inputs.findCoverage(time, span.to());

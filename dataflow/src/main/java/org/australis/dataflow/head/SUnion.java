@@ -1,6 +1,5 @@
 package org.australis.dataflow.head;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -11,6 +10,7 @@ import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.input.InputProvider;
 import org.australis.dataflow.input.ScanReader;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.Coverage;
 
 /**
@@ -53,7 +53,7 @@ final class SUnion implements LaneInput, ScanReader.Listener {
 
     void addProducerSpan(long from, long to, long originNanos) {
         otherOriginNanos = Math.max(otherOriginNanos, originNanos);
-        onLiveSpan(StreamSets.EMPTY, from, to, originNanos);
+        onLiveSpan(StreamSet.EMPTY, from, to, originNanos);
     }
 
     ScanInputs getInputs() {
@@ -93,7 +93,7 @@ final class SUnion implements LaneInput, ScanReader.Listener {
         }
         ScanInputs newInputs = new ScanInputs(provider, query, scansByPort, this);
         StreamIndex previousIndex = inputs.getIndex();
-        NavigableMap<Long, BitSet> addedByStart = newInputs.getIndex().groupAddedStreams(previousIndex);
+        NavigableMap<Long, StreamSet> addedByStart = newInputs.getIndex().groupAddedStreams(previousIndex);
         if (addedByStart.lowerKey(stableReadEnd) != null) {
             newInputs.close();
             return false;
@@ -102,7 +102,7 @@ final class SUnion implements LaneInput, ScanReader.Listener {
         otherOriginNanos = getNewestOriginNanos();
         inputs.close();
         inputs = newInputs;
-        UnaryOperator<BitSet> mapping = indexes -> newInputs.getIndex().convertFromPrevious(previousIndex, indexes);
+        UnaryOperator<StreamSet> mapping = indexes -> newInputs.getIndex().convertFromPrevious(previousIndex, indexes);
         deadlines.renumberStreams(mapping);
         lanes.renumberStreams(mapping);
         addedByStart.forEach((start, added) -> {
@@ -113,7 +113,7 @@ final class SUnion implements LaneInput, ScanReader.Listener {
     }
 
     @Override
-    public BitSet getStreams() {
+    public StreamSet getStreams() {
         return inputs.getIndex().getStreams();
     }
 
@@ -148,9 +148,9 @@ final class SUnion implements LaneInput, ScanReader.Listener {
     }
 
     @Override
-    public void onLiveSpan(BitSet streams, long from, long to, long originNanos) {
+    public void onLiveSpan(StreamSet streams, long from, long to, long originNanos) {
         newestOriginNanos = Math.max(newestOriginNanos, originNanos);
-        deadlines.addLiveSpan(hooks.allowsForks() ? streams : StreamSets.EMPTY, from, to, originNanos);
+        deadlines.addLiveSpan(hooks.allowsForks() ? streams : StreamSet.EMPTY, from, to, originNanos);
     }
 
     @Override

@@ -19,6 +19,7 @@ import org.australis.dataflow.input.InputProvider;
 import org.australis.dataflow.input.InputRows;
 import org.australis.dataflow.input.ScanReader;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.ingest.log.StreamSet;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,7 @@ final class ScanInputs {
             versionPorts.set(port, query.getEntry().plan().readsVersions(new QueryPlan.StageInput(true, scan)));
             readers.add(provider.openReader(query, scan, new ScanReader.Listener() {
                 @Override
-                public void onLiveSpan(BitSet tableStreams, long from, long to, long originNanos) {
+                public void onLiveSpan(StreamSet tableStreams, long from, long to, long originNanos) {
                     if (!versionPorts.get(port)) {
                         listener.onLiveSpan(
                                 getIndex().addOtherPorts(getIndex().convertFromTable(port, tableStreams)),
@@ -125,10 +126,10 @@ final class ScanInputs {
             trimmedEnds[port] = Math.max(trimmedEnds[port], reader.findReadableFrom());
             if (from < historyStarts.get(port)) {
                 return new InputCoverage(
-                        Math.min(limit, historyStarts.get(port)), reader.getStreams(), StreamSets.EMPTY);
+                        Math.min(limit, historyStarts.get(port)), reader.getStreams(), StreamSet.EMPTY);
             }
             if (from < trimmedEnds[port]) {
-                return new InputCoverage(Math.min(limit, trimmedEnds[port]), StreamSets.EMPTY, StreamSets.EMPTY);
+                return new InputCoverage(Math.min(limit, trimmedEnds[port]), StreamSet.EMPTY, StreamSet.EMPTY);
             }
         }
         return reader.findCoverage(from, limit);
@@ -137,35 +138,33 @@ final class ScanInputs {
     /** See {@link LaneInput#findCoverage}. */
     LaneInput.Coverage findCoverage(long from, long limit) {
         long to = limit;
-        BitSet unbuffered = StreamSets.EMPTY;
-        BitSet unavailable = index.getFirstStreams();
+        StreamSet unbuffered = StreamSet.EMPTY;
+        StreamSet unavailable = index.getFirstStreams();
         for (int port = 0; port < readers.size(); port++) {
             ScanReader reader = readers.get(port);
             InputCoverage coverage = findPortCoverage(port, from, to);
             to = coverage.to();
-            BitSet lacking = StreamSets.computeDifference(reader.getStreams(), coverage.buffered());
-            unbuffered = StreamSets.computeUnion(unbuffered, index.convertFromTable(port, lacking));
-            unavailable = StreamSets.computeUnion(
-                    unavailable,
-                    index.convertFromTable(port, StreamSets.computeDifference(lacking, coverage.fetchable())));
+            StreamSet lacking = StreamSet.subtractSet(reader.getStreams(), coverage.buffered());
+            unbuffered = StreamSet.uniteSets(unbuffered, index.convertFromTable(port, lacking));
+            unavailable = StreamSet.uniteSets(
+                    unavailable, index.convertFromTable(port, StreamSet.subtractSet(lacking, coverage.fetchable())));
             for (Map.Entry<String, Long> stableLimit : reader.getStableLimits().entrySet()) {
                 if (stableLimit.getValue() > from) {
                     to = Math.min(to, stableLimit.getValue());
                 } else {
-                    unavailable =
-                            StreamSets.computeUnion(unavailable, index.getUnknownStreams(port, stableLimit.getKey()));
+                    unavailable = StreamSet.uniteSets(unavailable, index.getUnknownStreams(port, stableLimit.getKey()));
                 }
             }
         }
         // Output that has a stream in one scan of a table and lacks it in another is the result over no input.
         return new LaneInput.Coverage(
                 to,
-                index.addOtherPorts(StreamSets.computeUnion(unbuffered, unavailable)),
+                index.addOtherPorts(StreamSet.uniteSets(unbuffered, unavailable)),
                 index.addOtherPorts(unavailable));
     }
 
     /** Returns the start of each added site that only a member's catalog lists, if a step up to {@code limit} lacks unknown streams. */
-    Map<StreamIndex.Site, Long> findUnreadSites(BitSet absentStreams, long limit) {
+    Map<StreamIndex.Site, Long> findUnreadSites(StreamSet absentStreams, long limit) {
         if (!index.hasUnknownStreams(absentStreams)) {
             return Map.of();
         }
@@ -193,10 +192,10 @@ final class ScanInputs {
     }
 
     /** Returns the streams that are not committed up to {@code time}. */
-    BitSet findUncommittedStreams(long time) {
-        BitSet uncommitted = StreamSets.EMPTY;
+    StreamSet findUncommittedStreams(long time) {
+        StreamSet uncommitted = StreamSet.EMPTY;
         for (int port = 0; port < readers.size(); port++) {
-            uncommitted = StreamSets.computeUnion(
+            uncommitted = StreamSet.uniteSets(
                     uncommitted, index.convertFromTable(port, readers.get(port).findUncommittedStreams(time)));
         }
         return uncommitted;
@@ -225,7 +224,7 @@ final class ScanInputs {
                         reader.read(
                                 from,
                                 plan.limit(),
-                                StreamSets.computeDifference(
+                                StreamSet.subtractSet(
                                         reader.getStreams(), index.convertToTable(port, plan.absentStreams())),
                                 isCommittedOnly,
                                 isBacklog,

@@ -1,9 +1,9 @@
 package org.australis.dataflow.head;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.australis.core.time.Timestamps;
+import org.australis.ingest.log.StreamSet;
 
 /**
  * Measures for how long the foremost lane has been stale: it still omits a stream whose earlier input has arrived behind it. That lasts
@@ -25,7 +25,7 @@ final class StalenessTimer {
     /** Where the last lane for the history has left the stable lane, and the streams that were unavailable there. */
     private long historyStart;
 
-    private BitSet historyOmissions = StreamSets.EMPTY;
+    private StreamSet historyOmissions = StreamSet.EMPTY;
     private long returnNanos = Long.MAX_VALUE;
 
     /** No lane can read the input before {@code minTime}. */
@@ -58,7 +58,7 @@ final class StalenessTimer {
         return isDue;
     }
 
-    void recordHistoryStart(long time, BitSet unavailableStreams) {
+    void recordHistoryStart(long time, StreamSet unavailableStreams) {
         historyStart = time;
         historyOmissions = unavailableStreams;
         returnNanos = Long.MAX_VALUE;
@@ -72,17 +72,18 @@ final class StalenessTimer {
         if (historyOmissions.cardinality() < 2 || stableLane.getCursor() != historyStart) {
             return false;
         }
-        BitSet unavailable = input.findCoverage(historyStart, historyStart + 1).unavailable();
-        boolean hasReturned = !unavailable.isEmpty() && !StreamSets.isSubset(historyOmissions, unavailable);
+        StreamSet unavailable =
+                input.findCoverage(historyStart, historyStart + 1).unavailable();
+        boolean hasReturned = !unavailable.isEmpty() && !StreamSet.isSubset(historyOmissions, unavailable);
         returnNanos = hasReturned ? Math.min(returnNanos, nowNanos) : Long.MAX_VALUE;
         if (nowNanos - RETURN_DELAY_NANOS < returnNanos) {
             return false;
         }
-        historyOmissions = StreamSets.EMPTY;
+        historyOmissions = StreamSet.EMPTY;
         return true;
     }
 
-    void renumberStreams(UnaryOperator<BitSet> mapping) {
+    void renumberStreams(UnaryOperator<StreamSet> mapping) {
         historyOmissions = mapping.apply(historyOmissions);
     }
 
@@ -96,15 +97,15 @@ final class StalenessTimer {
         long from = Math.max(minTime, lane.getLookbackStart());
         return from < input.getStableFrontier()
                 && lane.getAbsences().listRuns(from, input.getStableFrontier()).stream()
-                        .anyMatch(run -> !StreamSets.isSubset(run.streams(), lane.getOmittedStreams()));
+                        .anyMatch(run -> !StreamSet.isSubset(run.streams(), lane.getOmittedStreams()));
     }
 
     private boolean omitsArrivedInput(Lane lane) {
         for (StreamSpans.Run run :
                 lane.getAbsences().listRuns(Math.max(minTime, lane.getLookbackStart()), lane.getCursor())) {
-            BitSet omitted = StreamSets.computeIntersection(run.streams(), lane.getOmittedStreams());
+            StreamSet omitted = StreamSet.intersectSets(run.streams(), lane.getOmittedStreams());
             if (!omitted.isEmpty()
-                    && !StreamSets.isSubset(
+                    && !StreamSet.isSubset(
                             omitted,
                             input.findCoverage(run.from(), run.from() + 1).unavailable())) {
                 return true;

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.ingest.log.StreamSet;
 import org.australis.protocol.feed.MissingInputs;
 
 /**
@@ -28,21 +29,21 @@ final class StreamIndex {
     record Site(int port, String table, String region, String name) {}
 
     /** The known and unknown streams of one table in one region, over all ports. */
-    record Region(String table, String name, BitSet streams, BitSet knownStreams, List<String> siteNames) {}
+    record Region(String table, String name, StreamSet streams, StreamSet knownStreams, List<String> siteNames) {}
 
     private final List<Integer> scansByPort;
     private final long membershipVersion;
     private final boolean hasRepeatedTable;
     private final List<Region> regions = new ArrayList<>();
-    private final List<BitSet> portStreams = new ArrayList<>();
+    private final List<StreamSet> portStreams = new ArrayList<>();
     private final List<List<TableEntry.Stream>> tableStreamsByPort = new ArrayList<>();
 
     /** Their indexes follow those of the last port. */
     private final List<Site> unknownSites = new ArrayList<>();
 
     private final List<String> tables = new ArrayList<>();
-    private final BitSet streams = new BitSet();
-    private final BitSet firstStreams = new BitSet();
+    private final StreamSet streams = new StreamSet();
+    private final StreamSet firstStreams = new StreamSet();
 
     /** The indexes whose site differs from that of the previous stream. */
     private final BitSet siteStarts = new BitSet();
@@ -51,7 +52,7 @@ final class StreamIndex {
     private final int[] wordOffsets;
 
     /** {@code scansByPort} has indexes into the plan's scans, and {@code streamsByPort} into their tables' streams. */
-    StreamIndex(DeployedQuery query, List<Integer> scansByPort, List<BitSet> streamsByPort) {
+    StreamIndex(DeployedQuery query, List<Integer> scansByPort, List<StreamSet> streamsByPort) {
         this.scansByPort = scansByPort;
         membershipVersion = query.getStreams().scans().stream()
                 .mapToLong(QueryStreams.Scan::membershipVersion)
@@ -59,7 +60,7 @@ final class StreamIndex {
         int portCount = scansByPort.size();
         wordOffsets = new int[portCount + 1];
         for (int port = 0; port < portCount; port++) {
-            portStreams.add(new BitSet());
+            portStreams.add(new StreamSet());
             tables.add(query.getScan(scansByPort.get(port)).table());
             tableStreamsByPort.add(query.getTable(scansByPort.get(port)).streams());
             wordOffsets[port + 1] = wordOffsets[port]
@@ -89,18 +90,22 @@ final class StreamIndex {
     }
 
     private void groupStreams() {
-        Map<Site, BitSet> streamsByRegion =
+        Map<Site, StreamSet> streamsByRegion =
                 new TreeMap<>(Comparator.comparing(Site::table).thenComparing(Site::region));
         for (int index = siteStarts.nextSetBit(0); index < streams.length(); index = siteStarts.nextSetBit(index + 1)) {
             Site site = findSite(index);
             int end = siteStarts.nextSetBit(index + 1);
             portStreams.get(site.port()).set(index, end);
-            streamsByRegion.computeIfAbsent(site, _ -> new BitSet()).set(index, end);
+            streamsByRegion.computeIfAbsent(site, _ -> new StreamSet()).set(index, end);
         }
         streamsByRegion.forEach((site, indexes) -> {
             indexes.and(streams);
             regions.add(new Region(
-                    site.table(), site.region(), indexes, indexes.get(0, getUnknownOffset()), listSiteNames(indexes)));
+                    site.table(),
+                    site.region(),
+                    indexes,
+                    indexes.selectBelow(getUnknownOffset()),
+                    listSiteNames(indexes)));
         });
     }
 
@@ -123,12 +128,12 @@ final class StreamIndex {
     }
 
     /** Returns those of {@code indexes} that belong to {@code port}, including its unknown streams. */
-    BitSet selectPort(int port, BitSet indexes) {
-        return tables.size() == 1 ? indexes : StreamSets.computeIntersection(indexes, portStreams.get(port));
+    StreamSet selectPort(int port, StreamSet indexes) {
+        return tables.size() == 1 ? indexes : StreamSet.intersectSets(indexes, portStreams.get(port));
     }
 
     /** Returns the names of the known sites of {@code indexes}, in time proportional to their number. */
-    List<String> listSiteNames(BitSet indexes) {
+    List<String> listSiteNames(StreamSet indexes) {
         Set<String> names = new TreeSet<>(MissingInputs.SITE_ORDER);
         for (int index = indexes.nextSetBit(0);
                 index >= 0 && index < getUnknownOffset();
@@ -138,7 +143,7 @@ final class StreamIndex {
         return List.copyOf(names);
     }
 
-    BitSet getStreams() {
+    StreamSet getStreams() {
         return streams;
     }
 
@@ -155,12 +160,12 @@ final class StreamIndex {
     }
 
     /** Returns the indexes of the streams that must be created before any output is stable. */
-    BitSet getFirstStreams() {
+    StreamSet getFirstStreams() {
         return firstStreams;
     }
 
-    BitSet getUnknownStreams(int port, String region) {
-        BitSet result = new BitSet();
+    StreamSet getUnknownStreams(int port, String region) {
+        StreamSet result = new StreamSet();
         int position = unknownSites.indexOf(createSite(port, region, ""));
         if (position >= 0) {
             result.set(getUnknownOffset() + position);
@@ -169,30 +174,25 @@ final class StreamIndex {
     }
 
     /** Converts indexes into the streams of the table of {@code port}. */
-    BitSet convertFromTable(int port, BitSet tableStreams) {
-        if (wordOffsets[port] == 0 || tableStreams.isEmpty()) {
-            return tableStreams;
-        }
-        long[] words = tableStreams.toLongArray();
-        long[] shiftedWords = new long[wordOffsets[port] + words.length];
-        System.arraycopy(words, 0, shiftedWords, wordOffsets[port], words.length);
-        return BitSet.valueOf(shiftedWords);
+    StreamSet convertFromTable(int port, StreamSet tableStreams) {
+        return wordOffsets[port] == 0 || tableStreams.isEmpty()
+                ? tableStreams
+                : tableStreams.shiftRange(0, tableStreams.length(), wordOffsets[port] * Long.SIZE);
     }
 
     /** The inverse of {@link #convertFromTable}. It omits the streams of other ports. */
-    BitSet convertToTable(int port, BitSet indexes) {
-        return indexes.isEmpty()
-                ? indexes
-                : indexes.get(wordOffsets[port] * Long.SIZE, wordOffsets[port + 1] * Long.SIZE);
+    StreamSet convertToTable(int port, StreamSet indexes) {
+        int offset = wordOffsets[port] * Long.SIZE;
+        return indexes.isEmpty() ? indexes : indexes.shiftRange(offset, wordOffsets[port + 1] * Long.SIZE, -offset);
     }
 
     /** Returns {@code indexes}, and those of the same streams at the other ports that read their tables. */
-    BitSet addOtherPorts(BitSet indexes) {
-        BitSet result = indexes;
+    StreamSet addOtherPorts(StreamSet indexes) {
+        StreamSet result = indexes;
         for (int port = 0; hasRepeatedTable && !indexes.isEmpty() && port < tables.size(); port++) {
             for (int other = 0; other < tables.size(); other++) {
                 if (other != port && tables.get(other).equals(tables.get(port))) {
-                    result = StreamSets.computeUnion(
+                    result = StreamSet.uniteSets(
                             result, selectPort(other, convertFromTable(other, convertToTable(port, indexes))));
                 }
             }
@@ -201,8 +201,8 @@ final class StreamIndex {
     }
 
     /** Converts indexes of {@code previous}, which has a subset of the streams. */
-    BitSet convertFromPrevious(StreamIndex previous, BitSet indexes) {
-        BitSet result = new BitSet();
+    StreamSet convertFromPrevious(StreamIndex previous, StreamSet indexes) {
+        StreamSet result = new StreamSet();
         for (int port = 0; port < tables.size(); port++) {
             result.or(convertFromTable(port, previous.convertToTable(port, indexes)));
         }
@@ -216,21 +216,21 @@ final class StreamIndex {
     }
 
     /** Returns the known streams that {@code previous} lacks, by their start. */
-    NavigableMap<Long, BitSet> groupAddedStreams(StreamIndex previous) {
-        BitSet added = StreamSets.computeDifference(streams, convertFromPrevious(previous, previous.streams));
-        NavigableMap<Long, BitSet> streamsByStart = new TreeMap<>();
+    NavigableMap<Long, StreamSet> groupAddedStreams(StreamIndex previous) {
+        StreamSet added = StreamSet.subtractSet(streams, convertFromPrevious(previous, previous.streams));
+        NavigableMap<Long, StreamSet> streamsByStart = new TreeMap<>();
         for (int port = 0; port < tables.size(); port++) {
             for (int tableIndex : convertToTable(port, added).stream().toArray()) {
                 streamsByStart
                         .computeIfAbsent(
-                                tableStreamsByPort.get(port).get(tableIndex).start(), _ -> new BitSet())
+                                tableStreamsByPort.get(port).get(tableIndex).start(), _ -> new StreamSet())
                         .set(wordOffsets[port] * Long.SIZE + tableIndex);
             }
         }
         return streamsByStart;
     }
 
-    boolean hasUnknownStreams(BitSet indexes) {
+    boolean hasUnknownStreams(StreamSet indexes) {
         return indexes.length() > wordOffsets[tables.size()] * Long.SIZE;
     }
 

@@ -1,7 +1,6 @@
 package org.australis.dataflow.head;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -9,15 +8,16 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.australis.core.time.Timestamps;
+import org.australis.ingest.log.StreamSet;
 import org.jspecify.annotations.Nullable;
 
 /** A mutable set of pairs of a stream and a timestamp. Its size grows with the number of times at which the streams change. */
 final class StreamSpans {
     /** The set has exactly {@code streams} at each time of {@code [from, to)}. */
-    record Run(BitSet streams, long from, long to) {}
+    record Run(StreamSet streams, long from, long to) {}
 
     /** Adjacent values differ, the first is not empty, and the last is. */
-    private final TreeMap<Long, BitSet> streamsByStart = new TreeMap<>();
+    private final TreeMap<Long, StreamSet> streamsByStart = new TreeMap<>();
 
     boolean isEmpty() {
         return streamsByStart.isEmpty();
@@ -29,21 +29,21 @@ final class StreamSpans {
         return copy;
     }
 
-    void addSpan(BitSet streams, long from, long to) {
+    void addSpan(StreamSet streams, long from, long to) {
         if (!streams.isEmpty()) {
-            updateSpan(from, to, current -> StreamSets.computeUnion(current, streams));
+            updateSpan(from, to, current -> StreamSet.uniteSets(current, streams));
         }
     }
 
-    void removeSpan(BitSet streams, long from, long to) {
+    void removeSpan(StreamSet streams, long from, long to) {
         if (!isEmpty() && !streams.isEmpty()) {
-            updateSpan(from, to, current -> StreamSets.computeDifference(current, streams));
+            updateSpan(from, to, current -> StreamSet.subtractSet(current, streams));
         }
     }
 
     void removeBefore(long time) {
         if (!isEmpty() && streamsByStart.firstKey() < time) {
-            updateSpan(Timestamps.BEGINNING, time, _ -> StreamSets.EMPTY);
+            updateSpan(Timestamps.BEGINNING, time, _ -> StreamSet.EMPTY);
         }
     }
 
@@ -53,18 +53,18 @@ final class StreamSpans {
     }
 
     /** Replaces the streams at each time of {@code [from, to)} by their image under {@code function}. */
-    void updateSpan(long from, long to, UnaryOperator<BitSet> function) {
+    void updateSpan(long from, long to, UnaryOperator<StreamSet> function) {
         if (from >= to) {
             return;
         }
-        BitSet previous = getStreams(streamsByStart.lowerEntry(from));
+        StreamSet previous = getStreams(streamsByStart.lowerEntry(from));
         streamsByStart.put(to, getStreams(streamsByStart.floorEntry(to)));
         streamsByStart.putIfAbsent(from, previous);
-        Iterator<Map.Entry<Long, BitSet>> entries =
+        Iterator<Map.Entry<Long, StreamSet>> entries =
                 streamsByStart.subMap(from, true, to, true).entrySet().iterator();
         while (entries.hasNext()) {
-            Map.Entry<Long, BitSet> entry = entries.next();
-            BitSet streams = entry.getKey() < to ? function.apply(entry.getValue()) : entry.getValue();
+            Map.Entry<Long, StreamSet> entry = entries.next();
+            StreamSet streams = entry.getKey() < to ? function.apply(entry.getValue()) : entry.getValue();
             if (streams.equals(previous)) {
                 entries.remove();
             } else {
@@ -81,8 +81,8 @@ final class StreamSpans {
         }
         List<Run> runs = new ArrayList<>();
         long start = from;
-        BitSet streams = getStreams(streamsByStart.floorEntry(from));
-        for (Map.Entry<Long, BitSet> next :
+        StreamSet streams = getStreams(streamsByStart.floorEntry(from));
+        for (Map.Entry<Long, StreamSet> next :
                 streamsByStart.subMap(from, false, to, false).entrySet()) {
             if (!streams.isEmpty()) {
                 runs.add(new Run(streams, start, next.getKey()));
@@ -97,16 +97,16 @@ final class StreamSpans {
     }
 
     boolean overlapsSpan(long from, long to) {
-        Map.Entry<Long, BitSet> last = streamsByStart.lowerEntry(to);
+        Map.Entry<Long, StreamSet> last = streamsByStart.lowerEntry(to);
         return from < to
                 && last != null
                 && (last.getKey() > from || !last.getValue().isEmpty());
     }
 
     /** Returns whether one run has all of {@code streams} throughout {@code [from, to)}. */
-    boolean hasRunWith(BitSet streams, long from, long to) {
-        Map.Entry<Long, BitSet> run = streamsByStart.lowerEntry(to);
-        return run != null && run.getKey() <= from && StreamSets.isSubset(streams, run.getValue());
+    boolean hasRunWith(StreamSet streams, long from, long to) {
+        Map.Entry<Long, StreamSet> run = streamsByStart.lowerEntry(to);
+        return run != null && run.getKey() <= from && StreamSet.isSubset(streams, run.getValue());
     }
 
     /** Returns whether {@code other} has all elements of this set in {@code [from, to)}. */
@@ -119,16 +119,16 @@ final class StreamSpans {
     /** Unites the oldest runs until about {@code maxRunCount} remain, which adds elements. */
     void limitRunCount(int maxRunCount) {
         while (streamsByStart.size() > maxRunCount) {
-            Map.Entry<Long, BitSet> first = streamsByStart.firstEntry();
-            Map.Entry<Long, BitSet> second = streamsByStart.higherEntry(first.getKey());
+            Map.Entry<Long, StreamSet> first = streamsByStart.firstEntry();
+            Map.Entry<Long, StreamSet> second = streamsByStart.higherEntry(first.getKey());
             addSpan(
-                    StreamSets.computeUnion(first.getValue(), second.getValue()),
+                    StreamSet.uniteSets(first.getValue(), second.getValue()),
                     first.getKey(),
                     streamsByStart.higherKey(second.getKey()));
         }
     }
 
-    private static BitSet getStreams(Map.@Nullable Entry<Long, BitSet> entry) {
-        return entry == null ? StreamSets.EMPTY : entry.getValue();
+    private static StreamSet getStreams(Map.@Nullable Entry<Long, StreamSet> entry) {
+        return entry == null ? StreamSet.EMPTY : entry.getValue();
     }
 }

@@ -1,8 +1,8 @@
 package org.australis.dataflow.input;
 
-import java.util.BitSet;
 import org.australis.core.batch.Batch;
 import org.australis.dataflow.input.wire.EncodedRows;
+import org.australis.ingest.log.StreamSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param streams the only streams whose rows count, or null for all
  */
 record BlockPart(
-        RowBlock block, long from, long to, @Nullable BitSet streams) {
+        RowBlock block, long from, long to, @Nullable StreamSet streams) {
     /** Assumes evenly spaced rows. The result is at least 1. */
     long estimateRowCount() {
         return block.getRows().estimateRowCount(from, to);

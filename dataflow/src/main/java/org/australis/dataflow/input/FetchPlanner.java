@@ -1,12 +1,11 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.io.Clock;
-import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.InputRequest;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -97,12 +96,12 @@ final class FetchPlanner {
         MemberLink main = links.findResponsiveMain();
         return main != null
                 && !read.isBacklog()
-                && !BitSets.isSubset(
+                && !StreamSet.isSubset(
                         read.span().streams(),
                         findHeldStreams(main, read, read.span().from()));
     }
 
-    private static BitSet findHeldStreams(MemberLink link, PartitionRead read, long time) {
+    private static StreamSet findHeldStreams(MemberLink link, PartitionRead read, long time) {
         return link.getSession()
                 .findStreams(group ->
                         read.filter().isCommittedOnly() ? group.committedFrontier() > time : group.holdsTime(time));
@@ -129,9 +128,9 @@ final class FetchPlanner {
         boolean isCommittedOnly = read.filter().isCommittedOnly();
         List<Gap> gaps = listConsecutiveGaps(read, from);
         for (MemberLink link : fetcher.orderLinks(links.listResponsiveLinks())) {
-            BitSet heldStreams = findHeldStreams(link, read, from);
+            StreamSet heldStreams = findHeldStreams(link, read, from);
             if (heldStreams.intersects(gaps.getFirst().streams())) {
-                heldStreams.and(gaps.stream().map(Gap::streams).reduce(new BitSet(), BitSets::uniteSets));
+                heldStreams.and(gaps.stream().map(Gap::streams).reduce(new StreamSet(), StreamSet::uniteSets));
                 StreamSpan span = new StreamSpan(
                         link.getSession().getMapping().toMemberIndexes(heldStreams),
                         from,

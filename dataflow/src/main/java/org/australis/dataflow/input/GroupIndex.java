@@ -1,13 +1,13 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import org.australis.ingest.log.StreamSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,19 +18,19 @@ final class GroupIndex<G> {
     private static final int MAX_UNINDEXED_GROUP_COUNT = 16;
 
     private final Collection<G> groups;
-    private final Function<G, BitSet> streamGetter;
+    private final Function<G, StreamSet> streamGetter;
 
     /** It is empty until a lookup needs it. */
     private final List<@Nullable G> groupsByStream = new ArrayList<>(0);
 
     /** The owner of {@code groups} must report each change with {@link #assignStreams} or {@link #clear}. */
-    GroupIndex(Collection<G> groups, Function<G, BitSet> streamGetter) {
+    GroupIndex(Collection<G> groups, Function<G, StreamSet> streamGetter) {
         this.groups = groups;
         this.streamGetter = streamGetter;
     }
 
     /** Returns at least the groups that have one of {@code streams}. The result may be the collection of all groups itself. */
-    Collection<G> findCandidates(BitSet streams) {
+    Collection<G> findCandidates(StreamSet streams) {
         if (groups.size() <= MAX_UNINDEXED_GROUP_COUNT || streams.cardinality() > groups.size() / 4) {
             return groups;
         }
@@ -51,7 +51,7 @@ final class GroupIndex<G> {
     }
 
     /** Records that {@code streams} belong to {@code group}, or to none if that is null. */
-    void assignStreams(BitSet streams, @Nullable G group) {
+    void assignStreams(StreamSet streams, @Nullable G group) {
         if (!groupsByStream.isEmpty()) {
             storeGroup(streams, group);
         }
@@ -61,7 +61,7 @@ final class GroupIndex<G> {
         groupsByStream.clear();
     }
 
-    private void storeGroup(BitSet streams, @Nullable G group) {
+    private void storeGroup(StreamSet streams, @Nullable G group) {
         while (groupsByStream.size() < streams.length()) {
             groupsByStream.add(null);
         }

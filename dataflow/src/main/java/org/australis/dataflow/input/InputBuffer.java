@@ -12,7 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.wire.BitSets;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +165,7 @@ final class InputBuffer {
         removedExtent = removedExtent == null
                 ? span
                 : new StreamSpan(
-                        BitSets.uniteSets(removedExtent.streams(), span.streams()),
+                        StreamSet.uniteSets(removedExtent.streams(), span.streams()),
                         Math.min(removedExtent.from(), span.from()),
                         Math.max(removedExtent.to(), span.to()));
     }

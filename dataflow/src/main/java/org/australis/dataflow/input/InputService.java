@@ -1,7 +1,6 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.australis.core.selection.Selection;
 import org.australis.core.time.TimeGrid;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.input.committed.CommittedInput;
+import org.australis.ingest.log.StreamSet;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,7 @@ public final class InputService implements InputProvider {
 
     private static final ScanReader.Listener IGNORING_LISTENER = new ScanReader.Listener() {
         @Override
-        public void onLiveSpan(BitSet streams, long from, long to, long originNanos) {}
+        public void onLiveSpan(StreamSet streams, long from, long to, long originNanos) {}
 
         @Override
         public void onChange() {}

@@ -1,16 +1,15 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.StreamGroup;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 
 /**
@@ -36,7 +35,7 @@ final class InputSession {
     private List<StreamGroup> memberGroups = List.of();
     private List<StreamGroup> groups = List.of();
     private GroupIndex<StreamGroup> groupIndex = new GroupIndex<>(groups, StreamGroup::streams);
-    private BitSet reportedStreams = new BitSet();
+    private StreamSet reportedStreams = new StreamSet();
 
     InputSession(TableStreams table) {
         mapping = new StreamMapping(table, List.of());
@@ -89,13 +88,13 @@ final class InputSession {
     }
 
     /** Returns the smallest committed frontier of {@code streams}, or {@code BEGINNING} if the member's log lacks one of them. */
-    long findCommittedFrontier(BitSet streams) {
+    long findCommittedFrontier(StreamSet streams) {
         return findFrontier(streams, StreamGroup::committedFrontier);
     }
 
     /** Like {@link #findCommittedFrontier}, for any frontier of a group. */
-    long findFrontier(BitSet streams, ToLongFunction<StreamGroup> frontierGetter) {
-        long frontier = BitSets.isSubset(streams, reportedStreams) ? Timestamps.END : Timestamps.BEGINNING;
+    long findFrontier(StreamSet streams, ToLongFunction<StreamGroup> frontierGetter) {
+        long frontier = StreamSet.isSubset(streams, reportedStreams) ? Timestamps.END : Timestamps.BEGINNING;
         for (StreamGroup group : groupIndex.findCandidates(streams)) {
             if (frontierGetter.applyAsLong(group) < frontier && group.streams().intersects(streams)) {
                 frontier = frontierGetter.applyAsLong(group);
@@ -113,25 +112,25 @@ final class InputSession {
     }
 
     /** Returns the time after the last row of some closed streams, or {@code BEGINNING} if they have none. */
-    long findRowsEnd(BitSet closedStreams) {
-        BitSet memberIndexes = mapping.toMemberIndexes(closedStreams);
+    long findRowsEnd(StreamSet closedStreams) {
+        StreamSet memberIndexes = mapping.toMemberIndexes(closedStreams);
         return closedSpans.stream()
                 .filter(span -> span.streams().intersects(memberIndexes))
                 .mapToLong(StreamSpan::from)
                 .reduce(Timestamps.BEGINNING, Math::max);
     }
 
-    BitSet findStreams(Predicate<StreamGroup> condition) {
+    StreamSet findStreams(Predicate<StreamGroup> condition) {
         return collectStreams(groups, condition);
     }
 
     /** Returns those of {@code streams} whose group does not satisfy {@code condition}, or that have none. */
-    BitSet removeStreams(BitSet streams, Predicate<StreamGroup> condition) {
-        return BitSets.subtractSet(streams, collectStreams(groupIndex.findCandidates(streams), condition));
+    StreamSet removeStreams(StreamSet streams, Predicate<StreamGroup> condition) {
+        return StreamSet.subtractSet(streams, collectStreams(groupIndex.findCandidates(streams), condition));
     }
 
-    private static BitSet collectStreams(Collection<StreamGroup> groups, Predicate<StreamGroup> condition) {
-        BitSet streams = new BitSet();
+    private static StreamSet collectStreams(Collection<StreamGroup> groups, Predicate<StreamGroup> condition) {
+        StreamSet streams = new StreamSet();
         for (StreamGroup group : groups) {
             if (condition.test(group)) {
                 streams.or(group.streams());
@@ -144,12 +143,12 @@ final class InputSession {
         return groups.stream().anyMatch(group -> group.activity() == StreamGroup.Activity.RESPONSIVE);
     }
 
-    BitSet findUnresponsiveStreams() {
+    StreamSet findUnresponsiveStreams() {
         return findStreams(group -> group.activity() == StreamGroup.Activity.UNRESPONSIVE);
     }
 
     /** Returns those streams of {@code span} of which the member lacks some part. */
-    BitSet findLackingStreams(StreamSpan span) {
+    StreamSet findLackingStreams(StreamSpan span) {
         return removeStreams(
                 span.streams(),
                 group -> group.holdsTime(span.from()) && group.findHoldingChange(span.from()) >= span.to());

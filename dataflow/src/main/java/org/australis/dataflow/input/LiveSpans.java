@@ -2,13 +2,12 @@ package org.australis.dataflow.input;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.wire.BitSets;
 import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 
 /** The recent spans of a partition that start a deadline, each stream and instant once, whichever member reported it first. */
@@ -81,14 +80,14 @@ final class LiveSpans {
      * Returns the streams of which the member of {@code session} lacks a span that was sent by {@code originNanos} and reported by
      * {@code reportNanos}. Any span counts if its source does not reach that member, and a buffered one only until the member has passed it.
      */
-    BitSet findLackingStreams(InputSession session, long originNanos, long reportNanos) {
-        BitSet unresponsiveStreams = session.findUnresponsiveStreams();
-        BitSet result = new BitSet();
+    StreamSet findLackingStreams(InputSession session, long originNanos, long reportNanos) {
+        StreamSet unresponsiveStreams = session.findUnresponsiveStreams();
+        StreamSet result = new StreamSet();
         for (Entry entry : entries) {
             boolean isOverdue = entry.originNanos() <= originNanos && entry.reportNanos() <= reportNanos;
             if (!entry.holders().contains(session)
                     && (isOverdue || entry.span().streams().intersects(unresponsiveStreams))) {
-                BitSet lackingStreams = session.findLackingStreams(entry.span());
+                StreamSet lackingStreams = session.findLackingStreams(entry.span());
                 if (!lackingStreams.isEmpty() && isBuffered.test(entry.span())) {
                     lackingStreams = session.removeStreams(
                             lackingStreams,
@@ -97,7 +96,7 @@ final class LiveSpans {
                 if (lackingStreams.isEmpty()) {
                     entry.holders().add(session);
                 }
-                result.or(isOverdue ? lackingStreams : BitSets.intersectSets(lackingStreams, unresponsiveStreams));
+                result.or(isOverdue ? lackingStreams : StreamSet.intersectSets(lackingStreams, unresponsiveStreams));
             }
         }
         return result;

@@ -1,12 +1,12 @@
 package org.australis.dataflow.input;
 
-import java.util.BitSet;
 import java.util.Objects;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.InputRequest;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.transport.Endpoint;
 import org.australis.transport.session.Service;
@@ -39,7 +39,7 @@ final class MemberLink implements SessionHandler {
     private final Session transport;
     private TableStreams table;
     private InputSession session;
-    private InputRequest.Push push = new InputRequest.Push(new BitSet(), Timestamps.BEGINNING);
+    private InputRequest.Push push = new InputRequest.Push(new StreamSet(), Timestamps.BEGINNING);
     private boolean hasAnswered;
     private long pushedRowsEnd = Timestamps.BEGINNING;
 
@@ -84,13 +84,13 @@ final class MemberLink implements SessionHandler {
     }
 
     /** Returns whether closing the link would orphan rows of {@code streams}, so that output over them could not be confirmed. */
-    boolean hasUnvouchedRows(BitSet streams) {
+    boolean hasUnvouchedRows(StreamSet streams) {
         return session.findCommittedFrontier(streams) < pushedRowsEnd;
     }
 
     /** See {@link InputRequest.Push}. */
-    void setPushedStreams(@Nullable BitSet streams, long from) {
-        BitSet memberIndexes = streams == null || streams.isEmpty()
+    void setPushedStreams(@Nullable StreamSet streams, long from) {
+        StreamSet memberIndexes = streams == null || streams.isEmpty()
                 ? streams
                 : session.getMapping().toMemberIndexes(streams);
         boolean hasChanged = !Objects.equals(memberIndexes, push.streams());

@@ -1,7 +1,6 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -11,9 +10,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.dataflow.input.wire.StreamGroup;
+import org.australis.ingest.log.StreamSet;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -139,10 +138,10 @@ final class MemberLinks {
      * @param from the time before which no reader needs rows
      * @param dueFrontier the largest boundary of the table that is overdue
      */
-    void updateLinks(BitSet streams, long from, long dueFrontier, LiveSpans liveSpans) {
+    void updateLinks(StreamSet streams, long from, long dueFrontier, LiveSpans liveSpans) {
         long now = endpoint.monotonicNanos();
         retireOutdatedLinks();
-        Function<MemberLink, BitSet> lackFinder = link -> BitSets.intersectSets(
+        Function<MemberLink, StreamSet> lackFinder = link -> StreamSet.intersectSets(
                 streams,
                 liveSpans.findLackingStreams(
                         link.getSession(), now - 2 * demand.overdueNanos(), now - demand.getSkewNanos()));
@@ -153,7 +152,7 @@ final class MemberLinks {
         if (main != null && isResponsive(main)) {
             checkMainSession(main.getSession(), streams, dueFrontier);
             substitutes.updateAssignments(
-                    linksByNode.size() > 1 ? lackFinder.apply(main) : new BitSet(),
+                    linksByNode.size() > 1 ? lackFinder.apply(main) : new StreamSet(),
                     listResponsiveLinks(),
                     lackFinder,
                     now);
@@ -173,7 +172,7 @@ final class MemberLinks {
             if (isFailingOver || node.equals(mainNode) || (demand.isUrgent() && !isRedundant(node))) {
                 link.setPushedStreams(null, Math.max(from, Math.min(receivedFrontier, maxPushFrom)));
             } else {
-                BitSet assignedStreams = substitutes.getStreams(node);
+                StreamSet assignedStreams = substitutes.getStreams(node);
                 link.setPushedStreams(
                         assignedStreams,
                         main == null || assignedStreams.isEmpty()
@@ -192,7 +191,7 @@ final class MemberLinks {
         return endpoint.monotonicNanos() < searchExpiryNanos;
     }
 
-    private List<String> listSubscribedNodes(BitSet streams) {
+    private List<String> listSubscribedNodes(StreamSet streams) {
         List<String> nodes = listPreferredNodes();
         int mainIndex = nodes.indexOf(mainNode);
         if (!isSearching()) {
@@ -268,7 +267,7 @@ final class MemberLinks {
     }
 
     /** Replaces a main member that is silent. After an outage of the sources, and once all is well, it returns to a preferred member. */
-    private void selectMainNode(Function<MemberLink, BitSet> lackFinder) {
+    private void selectMainNode(Function<MemberLink, StreamSet> lackFinder) {
         if (!candidates.contains(mainNode)) {
             mainNode = candidates.isEmpty() ? "" : candidates.getFirst();
         }
@@ -294,7 +293,7 @@ final class MemberLinks {
         }
     }
 
-    private void checkMainSession(InputSession session, BitSet streams, long dueFrontier) {
+    private void checkMainSession(InputSession session, StreamSet streams, long dueFrontier) {
         mainResponseNanos = endpoint.monotonicNanos();
         receivedFrontier = session.findCommittedFrontier(streams);
         if (receivedFrontier < dueFrontier || receivedFrontier == Timestamps.BEGINNING) {

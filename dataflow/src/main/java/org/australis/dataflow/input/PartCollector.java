@@ -1,23 +1,22 @@
 package org.australis.dataflow.input;
 
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.australis.dataflow.input.wire.BitSets;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 
 /** Collects the parts of blocks that one read returns, and their provenance. */
 final class PartCollector {
 
-    private final BitSet rejectedStreams;
+    private final StreamSet rejectedStreams;
     private final RowDecoder decoder = new RowDecoder();
-    private final Map<InputSession, BitSet> unvouchedStreams = new HashMap<>();
+    private final Map<InputSession, StreamSet> unvouchedStreams = new HashMap<>();
     private long rowCount;
     private boolean hasOrphanedRows;
 
     /** The scan's own condition rejects the rows of {@code rejectedStreams}, so they need not be removed. */
-    PartCollector(BitSet rejectedStreams) {
+    PartCollector(StreamSet rejectedStreams) {
 
         this.rejectedStreams = rejectedStreams;
     }
@@ -33,7 +32,7 @@ final class PartCollector {
         RowBlock.State state = span.to() <= block.findVouchedEnd() ? RowBlock.State.VOUCHED : block.updateState();
         hasOrphanedRows |= state == RowBlock.State.ORPHANED;
         if (state == RowBlock.State.UNCOMMITTED) {
-            unvouchedStreams.merge(block.getSession(), span.streams(), BitSets::uniteSets);
+            unvouchedStreams.merge(block.getSession(), span.streams(), StreamSet::uniteSets);
         }
         long from = Math.max(span.from(), block.getRows().firstRowTime());
         long to = Math.min(span.to(), block.getRows().rowsEnd());
@@ -42,7 +41,7 @@ final class PartCollector {
         }
 
         boolean needsFilter = !block.hasOnlyStreams(span.streams())
-                && !block.hasOnlyStreams(BitSets.uniteSets(span.streams(), rejectedStreams));
+                && !block.hasOnlyStreams(StreamSet.uniteSets(span.streams(), rejectedStreams));
         BlockPart part = new BlockPart(block, from, to, needsFilter ? span.streams() : null);
 
         decoder.addPart(part);

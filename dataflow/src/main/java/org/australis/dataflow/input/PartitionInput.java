@@ -1,24 +1,31 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Span;
+import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.dataflow.input.wire.StreamGroup;
 import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** A node's sessions, fetches and buffered rows for one partition. The readers of a {@link TableInput} share it. */
 final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, BufferMemory.Owner {
+    /** Each distinct end of the held spans ends a step of a lane. Those of a member with more groups are rounded inward. */
+    private static final int MAX_EXACT_GROUP_COUNT = 32;
+
     private final Clock clock;
+    private final TimeGrid grid;
     private final PartitionId id;
     private final BufferMemory memory;
     private final Runnable changeListener;
@@ -42,6 +49,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
             Runnable changeListener) {
         this.id = id;
         clock = endpoint.environment().clock();
+        grid = new TimeGrid(endpoint.timeouts().heartbeatIntervalNanos(), 0);
         responsiveNanos = clock.monotonicNanos();
         this.memory = memory;
         this.changeListener = changeListener;
@@ -82,15 +90,21 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     /** Returns what the members hold, committed or not, that were responsive at the last poll or later. */
     StreamSpanSet getHeldSpans() {
         if (heldSpans == null) {
-            heldSpans = new StreamSpanSet();
+            Map<Span, StreamSet> streamsBySpan = new LinkedHashMap<>();
             for (MemberLink link : links.listResponsiveLinks()) {
-                for (StreamGroup group : link.getSession().getGroups()) {
-                    heldSpans.addSpan(new StreamSpan(group.streams(), Timestamps.BEGINNING, group.committedFrontier()));
-                    for (Span span : group.uncommittedSpans()) {
-                        heldSpans.addSpan(new StreamSpan(group.streams(), span.from(), span.to()));
+                List<StreamGroup> groups = link.getSession().getGroups();
+                TimeGrid spanGrid = groups.size() > MAX_EXACT_GROUP_COUNT ? grid : TimeGrid.FINEST;
+                for (StreamGroup group : groups) {
+                    for (Span span : group.listHeldSpans(spanGrid)) {
+                        streamsBySpan
+                                .computeIfAbsent(span, _ -> new StreamSet())
+                                .or(group.streams());
                     }
                 }
             }
+            StreamSpanSet spans = new StreamSpanSet();
+            streamsBySpan.forEach((span, streams) -> spans.addSpan(new StreamSpan(streams, span.from(), span.to())));
+            heldSpans = spans;
         }
         return heldSpans;
     }
@@ -110,7 +124,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     }
 
     void applyTable(TableStreams table) {
-        BitSet addedStreams = new BitSet();
+        StreamSet addedStreams = new StreamSet();
         for (; knownStreamCount < table.getStreams().size(); knownStreamCount++) {
             addedStreams.set(
                     knownStreamCount,
@@ -127,7 +141,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
 
     /** Releases the rows before {@code neededFrom}, and runs the timeouts. See {@link MemberLinks#updateLinks}. */
     void poll(long nowNanos, long neededFrom, long dueFrontier) {
-        BitSet streams = new BitSet();
+        StreamSet streams = new StreamSet();
         for (PartitionReader reader : readers) {
             streams.or(reader.getStreams());
             reader.getListener().clearResults();

@@ -1,12 +1,11 @@
 package org.australis.dataflow.input;
 
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.wire.BitSets;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 
 /** What a {@link ReaderGroup} knows of its streams in one partition. */
@@ -14,7 +13,7 @@ final class PartitionReader {
     /** Receives the changes of the partition at once. */
     interface Listener {
         /** See {@link ScanReader.Listener#onLiveSpan}. */
-        void onLiveSpan(BitSet streams, Span span, long originNanos);
+        void onLiveSpan(StreamSet streams, Span span, long originNanos);
 
         /** Input has arrived, or a session has changed. */
         void onChange();
@@ -26,7 +25,7 @@ final class PartitionReader {
     private final Clock clock;
     private final ScanScope scope;
     private final PartitionInput input;
-    private final BitSet streams;
+    private final StreamSet streams;
     private final Listener listener;
 
     /** The mapping of each session for which {@link #stableLimit} accounts. Computing a limit takes a pass over the streams. */
@@ -41,7 +40,7 @@ final class PartitionReader {
     private long newestOriginNanos = Long.MIN_VALUE;
     private long lastProgressNanos = Long.MIN_VALUE;
 
-    PartitionReader(Clock clock, ScanScope scope, PartitionInput input, BitSet streams, Listener listener) {
+    PartitionReader(Clock clock, ScanScope scope, PartitionInput input, StreamSet streams, Listener listener) {
         this.clock = clock;
         this.scope = scope;
         this.input = input;
@@ -63,7 +62,7 @@ final class PartitionReader {
         return input;
     }
 
-    BitSet getStreams() {
+    StreamSet getStreams() {
         return streams;
     }
 
@@ -144,9 +143,9 @@ final class PartitionReader {
             newestOriginNanos = Math.max(newestOriginNanos, originNanos);
             liveFrontier = Math.max(liveFrontier, span.to());
             listener.onLiveSpan(
-                    BitSets.isSubset(span.streams(), streams)
+                    StreamSet.isSubset(span.streams(), streams)
                             ? span.streams()
-                            : BitSets.intersectSets(span.streams(), streams),
+                            : StreamSet.intersectSets(span.streams(), streams),
                     new Span(span.from(), span.to()),
                     Math.max(originNanos, Timestamps.add(backlogEndNanos, scope.deadlineNanos() / 2)));
         }
@@ -164,16 +163,16 @@ final class PartitionReader {
     }
 
     /** The streams of a partition usually share their state, and then nothing is allocated. */
-    private static BitSet subtractSubset(BitSet set, BitSet subset) {
+    private static StreamSet subtractSubset(StreamSet set, StreamSet subset) {
         if (subset.isEmpty()) {
             return set;
         }
-        return subset.equals(set) ? BitSets.EMPTY : BitSets.subtractSet(set, subset);
+        return subset.equals(set) ? StreamSet.EMPTY : StreamSet.subtractSet(set, subset);
     }
 
     /** Returns the streams that no member is known to have committed up to {@code time}. */
-    BitSet findUncommittedStreams(long time) {
-        BitSet result = committedFrontier >= time ? new BitSet() : BitSets.copySet(streams);
+    StreamSet findUncommittedStreams(long time) {
+        StreamSet result = committedFrontier >= time ? new StreamSet() : streams.createCopy();
         if (!result.isEmpty()) {
             input.getLinks()
                     .listLinks()

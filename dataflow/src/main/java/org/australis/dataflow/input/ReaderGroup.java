@@ -1,7 +1,6 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,7 +9,7 @@ import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.wire.BitSets;
+import org.australis.ingest.log.StreamSet;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +28,13 @@ final class ReaderGroup implements PartitionReader.Listener {
 
     private record ReadResult(long limit, InputRows rows) {}
 
-    private record LiveSpan(BitSet streams, long originNanos) {}
+    private record LiveSpan(StreamSet streams, long originNanos) {}
 
     private final Endpoint endpoint;
     private final ScanScope scope;
     private final List<PartitionReader> partitions = new ArrayList<>();
-    private final BitSet streams = new BitSet();
-    private final BitSet rejectedStreams = new BitSet();
+    private final StreamSet streams = new StreamSet();
+    private final StreamSet rejectedStreams = new StreamSet();
     private final StallClassifier stallClassifier;
     private final List<ScanReader.Listener> listeners = new ArrayList<>();
 
@@ -58,7 +57,7 @@ final class ReaderGroup implements PartitionReader.Listener {
     private boolean hasChanged;
 
     /** {@code scope} is that of any scan of the group. */
-    ReaderGroup(Endpoint endpoint, ScanScope scope, Map<PartitionInput, BitSet> streamsByPartition) {
+    ReaderGroup(Endpoint endpoint, ScanScope scope, Map<PartitionInput, StreamSet> streamsByPartition) {
         this.endpoint = endpoint;
         this.scope = scope;
         Clock clock = endpoint.environment().clock();
@@ -81,12 +80,12 @@ final class ReaderGroup implements PartitionReader.Listener {
         return partitions;
     }
 
-    BitSet getStreams() {
+    StreamSet getStreams() {
         return streams;
     }
 
     /** Returns the other streams of the table whose rows the scans' own condition rejects. */
-    BitSet getRejectedStreams() {
+    StreamSet getRejectedStreams() {
         return rejectedStreams;
     }
 
@@ -161,7 +160,7 @@ final class ReaderGroup implements PartitionReader.Listener {
     }
 
     @Override
-    public void onLiveSpan(BitSet spanStreams, Span span, long originNanos) {
+    public void onLiveSpan(StreamSet spanStreams, Span span, long originNanos) {
         maxSpanEnd = Math.max(maxSpanEnd, span.to());
         // A lane could read the span of a source that lags far behind the others before it has learned the origin.
         if (endpoint.monotonicNanos() - originNanos > scope.deadlineNanos() / 2
@@ -175,7 +174,7 @@ final class ReaderGroup implements PartitionReader.Listener {
             joined.streams().or(spanStreams);
             spans.set(spans.size() - 1, new LiveSpan(joined.streams(), Math.min(originNanos, joined.originNanos())));
         } else {
-            spans.add(new LiveSpan(BitSets.copySet(spanStreams), originNanos));
+            spans.add(new LiveSpan(spanStreams.createCopy(), originNanos));
         }
     }
 
@@ -242,8 +241,8 @@ final class ReaderGroup implements PartitionReader.Listener {
     private InputCoverage computeCoverage(CoverageKey key) {
         BlockFilter filter = new BlockFilter(key.minVersion(), false);
         long to = key.limit();
-        BitSet buffered = new BitSet(streams.length());
-        BitSet fetchable = new BitSet();
+        StreamSet buffered = new StreamSet();
+        StreamSet fetchable = new StreamSet();
         for (PartitionReader partition : partitions) {
             InputCoverage coverage = partition.findCoverage(key.from(), to, filter);
             to = coverage.to();

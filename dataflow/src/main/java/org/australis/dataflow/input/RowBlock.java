@@ -1,17 +1,16 @@
 package org.australis.dataflow.input;
 
 import java.lang.ref.WeakReference;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.australis.core.batch.Batch;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.SpillMemory;
-import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.engine.sharing.WeakBatch;
 import org.australis.engine.sharing.WeakValue;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.jspecify.annotations.Nullable;
 
@@ -141,7 +140,7 @@ final class RowBlock {
     }
 
     /** Returns whether every row belongs to one of {@code streams}. */
-    boolean hasOnlyStreams(BitSet streams) {
-        return !hasUnlistedStreams && BitSets.isSubset(span.streams(), streams);
+    boolean hasOnlyStreams(StreamSet streams) {
+        return !hasUnlistedStreams && StreamSet.isSubset(span.streams(), streams);
     }
 }

@@ -1,9 +1,9 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
 final class ScanRead {
     /** The arguments of a read but its limit, and the {@link BlockFilter#minVersion} of its scan. */
     record Request(
-            long from, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount, long minVersion) {
+            long from,
+            StreamSet streams,
+            boolean isCommittedOnly,
+            boolean isBacklog,
+            int maxRowCount,
+            long minVersion) {
         Request withMinVersion(long version) {
             return new Request(from, streams, isCommittedOnly, isBacklog, maxRowCount, version);
         }
@@ -40,7 +45,8 @@ final class ScanRead {
         return result;
     }
 
-    void addPartition(PartitionInput input, Refusals refusals, BitSet streams, BlockFilter filter, boolean isBacklog) {
+    void addPartition(
+            PartitionInput input, Refusals refusals, StreamSet streams, BlockFilter filter, boolean isBacklog) {
         partitionReads.add(
                 new PartitionRead(input, refusals, new StreamSpan(streams, from, limit), filter, isBacklog, result));
     }

@@ -1,11 +1,11 @@
 package org.australis.dataflow.input;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Timeouts;
+import org.australis.ingest.log.StreamSet;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ public interface ScanReader {
          *
          * @param originNanos when the source first sent the span, on the local monotonic clock. It is later if an outage postpones the deadline.
          */
-        void onLiveSpan(BitSet streams, long from, long to, long originNanos);
+        void onLiveSpan(StreamSet streams, long from, long to, long originNanos);
 
         /** The stable frontier, the coverage or the result of {@link Provenance#vouchesFor} may have changed. */
         void onChange();
@@ -36,7 +36,7 @@ public interface ScanReader {
     }
 
     /** Returns the streams that the scan reads. */
-    BitSet getStreams();
+    StreamSet getStreams();
 
     /**
      * Returns the time before which all streams are committed, and no stream of a later membership version can have rows. It never
@@ -57,7 +57,7 @@ public interface ScanReader {
     long findNewestOriginNanos();
 
     /** Returns the streams that no member is known to have committed up to {@code time}. */
-    BitSet findUncommittedStreams(long time);
+    StreamSet findUncommittedStreams(long time);
 
     /** Returns what can be read at {@code from}, up to the first time in {@code (from, limit]} at which that changes. */
     InputCoverage findCoverage(long from, long limit);
@@ -73,7 +73,7 @@ public interface ScanReader {
      * @param isBacklog whether the fetches yield to those of other reads, and continue ahead of this read towards {@code limit}
      */
     CompletableFuture<InputRows> read(
-            long from, long limit, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount);
+            long from, long limit, StreamSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount);
 
     /** Lets the node drop the rows before {@code time}. A later read of them fetches them again. */
     void releaseRowsBefore(long time);

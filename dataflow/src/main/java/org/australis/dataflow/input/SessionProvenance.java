@@ -1,10 +1,10 @@
 package org.australis.dataflow.input;
 
-import java.util.BitSet;
 import java.util.Map;
+import org.australis.ingest.log.StreamSet;
 
 /** For each session, the streams whose unvouched rows a read took from it. */
-record SessionProvenance(Map<InputSession, BitSet> streamsBySession, boolean hasOrphanedRows) implements Provenance {
+record SessionProvenance(Map<InputSession, StreamSet> streamsBySession, boolean hasOrphanedRows) implements Provenance {
     @Override
     public boolean vouchesFor(long to) {
         return !hasOrphanedRows

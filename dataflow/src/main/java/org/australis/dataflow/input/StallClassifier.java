@@ -1,7 +1,6 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,8 +8,8 @@ import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.StreamGroup;
+import org.australis.ingest.log.StreamSet;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * that ends within the deadline causes no report.
  */
 final class StallClassifier {
-    private record Sites(BitSet streams, List<String> names, long start) {}
+    private record Sites(StreamSet streams, List<String> names, long start) {}
 
     /** The last description of each region. It takes a pass over the streams, and every query asks at every poll. */
     private final Map<PartitionReader, Sites> sitesByReader = new HashMap<>();
@@ -46,11 +45,12 @@ final class StallClassifier {
         List<MissingInput> causes = new ArrayList<>();
         boolean isKnown = true;
         for (PartitionReader reader : readers) {
-            BitSet openStreams = reader.findUncommittedStreams(Timestamps.END);
+            StreamSet openStreams = reader.findUncommittedStreams(Timestamps.END);
             if (openStreams.isEmpty()) {
                 continue;
             }
-            BitSet activeStreams = BitSets.subtractSet(openStreams, findStreams(reader, StreamGroup.Activity.PAUSED));
+            StreamSet activeStreams =
+                    StreamSet.subtractSet(openStreams, findStreams(reader, StreamGroup.Activity.PAUSED));
             boolean hasResponsiveSource =
                     activeStreams.intersects(findStreams(reader, StreamGroup.Activity.RESPONSIVE));
             if (hasResponsiveSource && reader.getLastProgressNanos() > minNanos) {
@@ -74,8 +74,8 @@ final class StallClassifier {
         return isKnown ? causes : null;
     }
 
-    private static BitSet findStreams(PartitionReader reader, StreamGroup.Activity activity) {
-        BitSet streams = new BitSet();
+    private static StreamSet findStreams(PartitionReader reader, StreamGroup.Activity activity) {
+        StreamSet streams = new StreamSet();
         reader.getInput()
                 .getLinks()
                 .listResponsiveLinks()
@@ -83,7 +83,7 @@ final class StallClassifier {
         return streams;
     }
 
-    private MissingInput describeStreams(MissingInput.Cause cause, PartitionReader reader, BitSet indexes) {
+    private MissingInput describeStreams(MissingInput.Cause cause, PartitionReader reader, StreamSet indexes) {
         Sites sites = sitesByReader.get(reader);
         if (sites == null || !sites.streams().equals(indexes)) {
             List<TableEntry.Stream> streams =

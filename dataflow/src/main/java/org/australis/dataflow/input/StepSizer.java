@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.ingest.store.StepPlanner;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,7 @@ final class StepSizer {
             return false;
         }
         // Several members may have sent a span, which counts once.
-        long start = lastSpan != null && BitSets.isSubset(span.streams(), lastSpan.streams())
+        long start = lastSpan != null && StreamSet.isSubset(span.streams(), lastSpan.streams())
                 ? Math.max(span.from(), lastSpan.to())
                 : span.from();
         if (start >= block.getRows().rowsEnd()) {

@@ -11,6 +11,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.schema.Schema;
 import org.australis.core.selection.Selection;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.store.StreamColumns;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class StreamMapping {
     private final BitSet runStarts = new BitSet();
 
     /** Most messages name the same streams, and then share one set. */
-    private final Map<BitSet, BitSet> translations = new HashMap<>();
+    private final Map<StreamSet, StreamSet> translations = new HashMap<>();
 
     private @Nullable StreamColumns columns;
 
@@ -66,15 +67,15 @@ final class StreamMapping {
     }
 
     /** Omits the streams that this node's catalog does not list yet. */
-    synchronized BitSet toTableIndexes(BitSet memberIndexes) {
+    synchronized StreamSet toTableIndexes(StreamSet memberIndexes) {
         if (translations.size() > MAX_TRANSLATION_COUNT) {
             translations.clear();
         }
         return translations.computeIfAbsent(memberIndexes, this::translateIndexes);
     }
 
-    private BitSet translateIndexes(BitSet memberIndexes) {
-        BitSet result = new BitSet();
+    private StreamSet translateIndexes(StreamSet memberIndexes) {
+        StreamSet result = new StreamSet();
         for (int first = memberIndexes.nextSetBit(0), end; first >= 0; first = memberIndexes.nextSetBit(end)) {
             end = Math.min(memberIndexes.nextClearBit(first), runStarts.nextSetBit(first + 1));
             if (tableIndexes[first] >= 0) {
@@ -84,8 +85,8 @@ final class StreamMapping {
         return result;
     }
 
-    BitSet toMemberIndexes(BitSet streams) {
-        BitSet result = new BitSet();
+    StreamSet toMemberIndexes(StreamSet streams) {
+        StreamSet result = new StreamSet();
         for (int index = 0; index < tableIndexes.length; index++) {
             result.set(index, tableIndexes[index] >= 0 && streams.get(tableIndexes[index]));
         }
@@ -93,14 +94,14 @@ final class StreamMapping {
     }
 
     /** Returns those rows whose value in {@code streamColumn} names one of {@code streams}, which are indexes of the catalog. */
-    Batch filterRows(Batch rows, Selection selection, BitSet streams) {
+    Batch filterRows(Batch rows, Selection selection, StreamSet streams) {
         if (rows.isEmpty()) {
             return rows;
         }
         Column streamColumn =
                 rows.getColumn(selection.columns().indexOf(table.getDefinition().streamColumn()));
         StreamColumns streamColumns = getColumns();
-        BitSet memberIndexes = toMemberIndexes(streams);
+        StreamSet memberIndexes = toMemberIndexes(streams);
         int[] selectedRows = IntStream.range(0, rows.rowCount())
                 .filter(row -> memberIndexes.get(streamColumns.findStreamIndex(streamColumn, row)))
                 .toArray();

@@ -1,16 +1,15 @@
 package org.australis.dataflow.input;
 
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
-import org.australis.dataflow.input.wire.BitSets;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 
 /**
@@ -21,10 +20,10 @@ final class StreamSpanSet {
     private static final int MIN_MERGE_GROUP_COUNT = 8;
 
     private static final class Group {
-        private BitSet streams;
+        private StreamSet streams;
         private final SpanSet spans = new SpanSet();
 
-        Group(BitSet streams) {
+        Group(StreamSet streams) {
             this.streams = streams;
         }
 
@@ -57,7 +56,7 @@ final class StreamSpanSet {
 
     /** Adds a span, and returns those of its parts that were not in the set. */
     List<StreamSpan> addSpan(StreamSpan span) {
-        BitSet newStreams = BitSets.copySet(span.streams());
+        StreamSet newStreams = span.streams().createCopy();
         index.findCandidates(span.streams()).forEach(group -> newStreams.andNot(group.streams));
         if (!newStreams.isEmpty()) {
             addGroup(newStreams);
@@ -73,14 +72,14 @@ final class StreamSpanSet {
     /** Returns the parts of {@code span} that are in the set. */
     List<StreamSpan> intersectSpan(StreamSpan span) {
         List<StreamSpan> parts = new ArrayList<>();
-        BitSet coveredStreams = new BitSet();
+        StreamSet coveredStreams = new StreamSet();
         for (Group group : index.findCandidates(span.streams())) {
             if (group.spans.contains(span.from(), span.to())) {
                 coveredStreams.or(group.streams);
             } else {
                 for (Span part : group.spans.intersect(span.from(), span.to())) {
                     parts.add(new StreamSpan(
-                            BitSets.intersectSets(group.streams, span.streams()), part.from(), part.to()));
+                            StreamSet.intersectSets(group.streams, span.streams()), part.from(), part.to()));
                 }
             }
         }
@@ -91,8 +90,8 @@ final class StreamSpanSet {
     }
 
     /** Returns the streams that are in the set at {@code time}. */
-    BitSet findStreams(long time) {
-        BitSet streams = new BitSet();
+    StreamSet findStreams(long time) {
+        StreamSet streams = new StreamSet();
         for (Group group : groups) {
             if (group.spans.findContiguousEnd(time) > time) {
                 streams.or(group.streams);
@@ -117,7 +116,7 @@ final class StreamSpanSet {
 
     /** Returns the streams of {@code span} that are not in the set at its start, and up to when that stays so. */
     Gap findGap(StreamSpan span) {
-        BitSet absentStreams = BitSets.copySet(span.streams());
+        StreamSet absentStreams = span.streams().createCopy();
         long change = span.to();
         for (Group group : index.findCandidates(span.streams())) {
             if (group.streams.intersects(span.streams())) {
@@ -143,7 +142,7 @@ final class StreamSpanSet {
         groups.removeIf(group -> {
             Group equalGroup = groupsBySpans.putIfAbsent(group.spans.toList(), group);
             if (equalGroup != null) {
-                equalGroup.streams = BitSets.uniteSets(equalGroup.streams, group.streams);
+                equalGroup.streams = StreamSet.uniteSets(equalGroup.streams, group.streams);
             }
             return equalGroup != null;
         });
@@ -185,10 +184,10 @@ final class StreamSpanSet {
         if (parts.size() < 2) {
             return parts;
         }
-        Map<Span, BitSet> streamsBySpan = new LinkedHashMap<>();
+        Map<Span, StreamSet> streamsBySpan = new LinkedHashMap<>();
         for (StreamSpan part : parts) {
             streamsBySpan
-                    .computeIfAbsent(new Span(part.from(), part.to()), _ -> new BitSet())
+                    .computeIfAbsent(new Span(part.from(), part.to()), _ -> new StreamSet())
                     .or(part.streams());
         }
         List<StreamSpan> joinedParts = new ArrayList<>(streamsBySpan.size());
@@ -197,17 +196,17 @@ final class StreamSpanSet {
     }
 
     /** Returns a group with exactly those streams of {@code group} that are among {@code streams}. The others stay. */
-    private Group splitGroup(Group group, BitSet streams) {
-        if (BitSets.isSubset(group.streams, streams)) {
+    private Group splitGroup(Group group, StreamSet streams) {
+        if (StreamSet.isSubset(group.streams, streams)) {
             return group;
         }
-        Group part = addGroup(BitSets.intersectSets(group.streams, streams));
+        Group part = addGroup(StreamSet.intersectSets(group.streams, streams));
         part.addSpansOf(group);
-        group.streams = BitSets.subtractSet(group.streams, streams);
+        group.streams = StreamSet.subtractSet(group.streams, streams);
         return part;
     }
 
-    private Group addGroup(BitSet streams) {
+    private Group addGroup(StreamSet streams) {
         Group group = new Group(streams);
         groups.add(group);
         index.assignStreams(streams, group);

@@ -1,15 +1,14 @@
 package org.australis.dataflow.input;
 
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.australis.dataflow.input.wire.BitSets;
+import org.australis.ingest.log.StreamSet;
 
 /** Which other members send the rows of the streams that the main member of a partition lacks. */
 final class Substitutes {
-    private record Assignment(BitSet streams, long expiryNanos) {}
+    private record Assignment(StreamSet streams, long expiryNanos) {}
 
     private final Map<String, Assignment> assignmentsByNode = new HashMap<>();
     private final long durationNanos;
@@ -23,18 +22,21 @@ final class Substitutes {
         return assignmentsByNode.isEmpty();
     }
 
-    BitSet getStreams(String nodeName) {
+    StreamSet getStreams(String nodeName) {
         Assignment assignment = assignmentsByNode.get(nodeName);
-        return assignment == null ? new BitSet() : assignment.streams();
+        return assignment == null ? new StreamSet() : assignment.streams();
     }
 
     /** Assigns each of {@code lackingStreams} to the first of {@code links} for which {@code lackFinder} does not return it. */
     void updateAssignments(
-            BitSet lackingStreams, List<MemberLink> links, Function<MemberLink, BitSet> lackFinder, long nowNanos) {
+            StreamSet lackingStreams,
+            List<MemberLink> links,
+            Function<MemberLink, StreamSet> lackFinder,
+            long nowNanos) {
         assignmentsByNode.values().removeIf(assignment -> nowNanos >= assignment.expiryNanos());
-        BitSet unassignedStreams = BitSets.copySet(lackingStreams);
+        StreamSet unassignedStreams = lackingStreams.createCopy();
         for (int index = 0; index < links.size() && !unassignedStreams.isEmpty(); index++) {
-            BitSet streams = BitSets.subtractSet(unassignedStreams, lackFinder.apply(links.get(index)));
+            StreamSet streams = StreamSet.subtractSet(unassignedStreams, lackFinder.apply(links.get(index)));
             assignStreams(links.get(index), streams, nowNanos);
             unassignedStreams.andNot(streams);
         }
@@ -42,12 +44,12 @@ final class Substitutes {
         links.forEach(link -> assignStreams(link, unassignedStreams, nowNanos));
     }
 
-    private void assignStreams(MemberLink link, BitSet streams, long nowNanos) {
+    private void assignStreams(MemberLink link, StreamSet streams, long nowNanos) {
         if (!streams.isEmpty()) {
             assignmentsByNode.put(
                     link.getNodeName(),
                     new Assignment(
-                            BitSets.uniteSets(getStreams(link.getNodeName()), streams), nowNanos + durationNanos));
+                            StreamSet.uniteSets(getStreams(link.getNodeName()), streams), nowNanos + durationNanos));
         }
     }
 }

@@ -1,7 +1,6 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,6 +16,7 @@ import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Expression;
+import org.australis.ingest.log.StreamSet;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ final class TableInput {
 
     /** What the scans of a {@link ReaderGroup} have in common. */
     private record GroupKey(
-            BitSet streams,
+            StreamSet streams,
             long membershipVersion,
             @Nullable Expression streamPredicate,
             boolean isFinal,
@@ -72,7 +72,7 @@ final class TableInput {
         updateDemand(
                 Stream.concat(listScopes().stream(), Stream.of(scope)).toList(),
                 demand.version().selection().contains(scope.selection()));
-        BitSet streams = new BitSet();
+        StreamSet streams = new StreamSet();
         scope.streams().forEach(stream -> streams.set(table.findIndex(stream)));
         ReaderGroup group = groupsByKey.computeIfAbsent(
                 new GroupKey(
@@ -184,12 +184,12 @@ final class TableInput {
     }
 
     private ReaderGroup createGroup(ScanScope scope) {
-        Map<String, BitSet> streamsByRegion = new TreeMap<>();
+        Map<String, StreamSet> streamsByRegion = new TreeMap<>();
         scope.streams()
                 .forEach(stream -> streamsByRegion
-                        .computeIfAbsent(stream.region(), _ -> new BitSet())
+                        .computeIfAbsent(stream.region(), _ -> new StreamSet())
                         .set(table.findIndex(stream)));
-        Map<PartitionInput, BitSet> streamsByPartition = new LinkedHashMap<>();
+        Map<PartitionInput, StreamSet> streamsByPartition = new LinkedHashMap<>();
         streamsByRegion.forEach((region, streams) ->
                 streamsByPartition.put(partitionsByRegion.computeIfAbsent(region, this::createPartition), streams));
         return new ReaderGroup(endpoint, scope, streamsByPartition);

@@ -1,7 +1,6 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,8 +10,8 @@ import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.InputRequest;
+import org.australis.ingest.log.StreamSet;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +78,7 @@ final class TableReader implements ScanReader {
     }
 
     @Override
-    public BitSet getStreams() {
+    public StreamSet getStreams() {
         return group.getStreams();
     }
 
@@ -117,8 +116,8 @@ final class TableReader implements ScanReader {
     }
 
     @Override
-    public BitSet findUncommittedStreams(long time) {
-        BitSet result = new BitSet();
+    public StreamSet findUncommittedStreams(long time) {
+        StreamSet result = new StreamSet();
         partitions.forEach(partition -> result.or(partition.findUncommittedStreams(time)));
         return result;
     }
@@ -130,7 +129,7 @@ final class TableReader implements ScanReader {
 
     @Override
     public CompletableFuture<InputRows> read(
-            long from, long limit, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount) {
+            long from, long limit, StreamSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount) {
         if (from >= limit) {
             throw new IllegalArgumentException("cannot read the empty span " + new Span(from, limit));
         }
@@ -189,12 +188,12 @@ final class TableReader implements ScanReader {
         BlockFilter filter = new BlockFilter(minVersion, request.isCommittedOnly());
         boolean readsAllStreams = request.streams().equals(getStreams());
         for (int index = 0; index < partitions.size(); index++) {
-            BitSet streams = partitions.get(index).getStreams();
+            StreamSet streams = partitions.get(index).getStreams();
             if (streams.intersects(request.streams())) {
                 read.addPartition(
                         partitions.get(index).getInput(),
                         refusals.get(index),
-                        readsAllStreams ? streams : BitSets.intersectSets(streams, request.streams()),
+                        readsAllStreams ? streams : StreamSet.intersectSets(streams, request.streams()),
                         filter,
                         request.isBacklog());
             }

@@ -1,7 +1,6 @@
 package org.australis.dataflow.head;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +15,7 @@ import org.australis.dataflow.input.InputCoverage;
 import org.australis.dataflow.input.InputRows;
 import org.australis.dataflow.input.Provenance;
 import org.australis.dataflow.input.ScanReader;
+import org.australis.ingest.log.StreamSet;
 import org.australis.protocol.feed.MissingInput;
 
 /** Streams whose rows have only a timestamp. All that has been received is buffered, and belongs to the current session. */
@@ -37,7 +37,7 @@ final class InMemoryScanReader implements ScanReader {
 
     private record StreamRow(int stream, long time) {}
 
-    private BitSet streams = new BitSet();
+    private StreamSet streams = new StreamSet();
     private final StreamSpans received = new StreamSpans();
     private final List<StreamRow> rows = new ArrayList<>();
     private Listener listener;
@@ -49,10 +49,10 @@ final class InMemoryScanReader implements ScanReader {
     /** Stands for a new reader of the same rows, at a version with {@code tableStreams}. */
     ScanReader reopen(List<TableEntry.Stream> tableStreams, Listener newListener) {
         listener = newListener;
-        streams = new BitSet();
+        streams = new StreamSet();
         for (int stream = 0; stream < tableStreams.size(); stream++) {
             streams.set(stream);
-            BitSet addedStream = new BitSet();
+            StreamSet addedStream = new StreamSet();
             addedStream.set(stream);
             received.addSpan(
                     addedStream, Timestamps.BEGINNING, tableStreams.get(stream).start());
@@ -69,7 +69,7 @@ final class InMemoryScanReader implements ScanReader {
     }
 
     void receiveSegment(int stream, Span span, int rowCount, long originNanos) {
-        BitSet segmentStreams = new BitSet();
+        StreamSet segmentStreams = new StreamSet();
         segmentStreams.set(stream);
         received.addSpan(segmentStreams, span.from(), span.to());
         IntStream.range(0, rowCount).forEach(index -> rows.add(new StreamRow(stream, span.from() + index)));
@@ -97,7 +97,7 @@ final class InMemoryScanReader implements ScanReader {
     }
 
     @Override
-    public BitSet getStreams() {
+    public StreamSet getStreams() {
         return streams;
     }
 
@@ -107,8 +107,8 @@ final class InMemoryScanReader implements ScanReader {
     }
 
     @Override
-    public BitSet findUncommittedStreams(long time) {
-        return time > committedFrontier ? streams : StreamSets.EMPTY;
+    public StreamSet findUncommittedStreams(long time) {
+        return time > committedFrontier ? streams : StreamSet.EMPTY;
     }
 
     @Override
@@ -130,13 +130,13 @@ final class InMemoryScanReader implements ScanReader {
     public InputCoverage findCoverage(long from, long limit) {
         List<StreamSpans.Run> runs = received.listRuns(from, limit);
         return runs.isEmpty() || runs.getFirst().from() > from
-                ? new InputCoverage(runs.isEmpty() ? limit : runs.getFirst().from(), StreamSets.EMPTY, StreamSets.EMPTY)
-                : new InputCoverage(runs.getFirst().to(), runs.getFirst().streams(), StreamSets.EMPTY);
+                ? new InputCoverage(runs.isEmpty() ? limit : runs.getFirst().from(), StreamSet.EMPTY, StreamSet.EMPTY)
+                : new InputCoverage(runs.getFirst().to(), runs.getFirst().streams(), StreamSet.EMPTY);
     }
 
     @Override
     public CompletableFuture<InputRows> read(
-            long from, long limit, BitSet readStreams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount) {
+            long from, long limit, StreamSet readStreams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount) {
         long[] times = rows.stream()
                 .filter(row -> readStreams.get(row.stream()) && row.time() >= from && row.time() < limit)
                 .mapToLong(StreamRow::time)

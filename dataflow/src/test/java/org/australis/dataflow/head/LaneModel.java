@@ -1,12 +1,12 @@
 package org.australis.dataflow.head;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.australis.core.time.Timestamps;
+import org.australis.ingest.log.StreamSet;
 
 /** Runs a {@link LaneSet} on a schedule of arrivals. Time is in ticks of 100 ms, and work takes no time. */
 final class LaneModel implements LaneInput, LaneSet.Listener {
@@ -27,18 +27,18 @@ final class LaneModel implements LaneInput, LaneSet.Listener {
     record Result(int lateCount, int regressionCount, int maxLaneCount, int finalLaneCount, double stepsPerTick) {}
 
     private record Segment(int stream, int tick, boolean isLive) {
-        BitSet getStreams() {
-            BitSet streams = new BitSet();
+        StreamSet getStreams() {
+            StreamSet streams = new StreamSet();
             streams.set(stream);
             return streams;
         }
     }
 
     private final int tickCount;
-    private final BitSet streams = new BitSet();
+    private final StreamSet streams = new StreamSet();
     private final Map<Integer, List<Segment>> segmentsByArrival = new HashMap<>();
-    private final List<BitSet> receivedByTick;
-    private final List<BitSet> deliveredByTick;
+    private final List<StreamSet> receivedByTick;
+    private final List<StreamSet> deliveredByTick;
     private final LaneSet lanes;
     private int stableTick;
     private int liveTick;
@@ -48,8 +48,8 @@ final class LaneModel implements LaneInput, LaneSet.Listener {
     LaneModel(List<List<Arrival>> inputs, int lookbackTicks) {
         tickCount = inputs.getFirst().size();
         streams.set(0, inputs.size());
-        receivedByTick = Stream.generate(BitSet::new).limit(tickCount + 1L).toList();
-        deliveredByTick = Stream.generate(BitSet::new).limit(tickCount + 1L).toList();
+        receivedByTick = Stream.generate(StreamSet::new).limit(tickCount + 1L).toList();
+        deliveredByTick = Stream.generate(StreamSet::new).limit(tickCount + 1L).toList();
         for (int stream = 0; stream < inputs.size(); stream++) {
             for (int tick = 0; tick < tickCount; tick++) {
                 Arrival arrival = inputs.get(stream).get(tick);
@@ -107,14 +107,14 @@ final class LaneModel implements LaneInput, LaneSet.Listener {
     }
 
     private void runStep(Lane lane, StepPlan plan, long nowNanos) {
-        BitSet readStreams = StreamSets.computeDifference(streams, plan.absentStreams());
+        StreamSet readStreams = StreamSet.subtractSet(streams, plan.absentStreams());
         for (int tick = (int) (plan.from() / TICK); tick < plan.limit() / TICK; tick++) {
-            if (!StreamSets.isSubset(readStreams, receivedByTick.get(tick))) {
+            if (!StreamSet.isSubset(readStreams, receivedByTick.get(tick))) {
                 throw new AssertionError(lane + " reads input of tick " + tick + " that has not arrived");
             }
             stepCount += lane.equals(lanes.getStableLane()) ? 0 : 1;
             if (plan.from() >= lane.getFrontier()) {
-                regressionCount += StreamSets.isSubset(deliveredByTick.get(tick), readStreams) ? 0 : 1;
+                regressionCount += StreamSet.isSubset(deliveredByTick.get(tick), readStreams) ? 0 : 1;
                 deliveredByTick.get(tick).or(readStreams);
             }
         }
@@ -123,7 +123,7 @@ final class LaneModel implements LaneInput, LaneSet.Listener {
     }
 
     @Override
-    public BitSet getStreams() {
+    public StreamSet getStreams() {
         return streams;
     }
 
@@ -145,11 +145,11 @@ final class LaneModel implements LaneInput, LaneSet.Listener {
     @Override
     public Coverage findCoverage(long from, long limit) {
         int tick = (int) (from / TICK);
-        BitSet received = receivedByTick.get(tick);
+        StreamSet received = receivedByTick.get(tick);
         while (tick * TICK < limit && receivedByTick.get(tick).equals(received)) {
             tick++;
         }
-        BitSet absent = StreamSets.computeDifference(streams, received);
+        StreamSet absent = StreamSet.subtractSet(streams, received);
         return new Coverage(Math.min(limit, tick * TICK), absent, absent);
     }
 

@@ -3,14 +3,14 @@ package org.australis.dataflow.head;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
-import java.util.BitSet;
 import java.util.List;
 import org.australis.core.time.Span;
 import org.australis.dataflow.input.ScanReader;
+import org.australis.ingest.log.StreamSet;
 import org.junit.jupiter.api.Test;
 
 class ScanInputsTest implements ScanReader.Listener {
-    private final BitSet liveStreams = new BitSet();
+    private final StreamSet liveStreams = new StreamSet();
 
     @Test
     void streamThatOneScanOfATableLacksIsAbsentFromTheOther() {
@@ -32,7 +32,7 @@ class ScanInputsTest implements ScanReader.Listener {
     }
 
     @Override
-    public void onLiveSpan(BitSet streams, long from, long to, long originNanos) {
+    public void onLiveSpan(StreamSet streams, long from, long to, long originNanos) {
         liveStreams.or(streams);
     }
 

@@ -3,10 +3,10 @@ package org.australis.dataflow.head;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
-import java.util.BitSet;
 import org.australis.core.io.Environment;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
+import org.australis.ingest.log.StreamSet;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 
@@ -14,12 +14,12 @@ import org.junit.jupiter.api.Test;
 class StepPolicyTest implements LaneInput, LaneSet.Listener {
     private static final long LIVE_FRONTIER = 40 * SECOND;
     private static final long DEADLINE_NANOS = 2 * SECOND;
-    private static final BitSet PRESENT_STREAM = BitSet.valueOf(new long[] {1});
-    private static final BitSet LATE_STREAM = BitSet.valueOf(new long[] {2});
+    private static final StreamSet PRESENT_STREAM = StreamSet.fromIndexes(0);
+    private static final StreamSet LATE_STREAM = StreamSet.fromIndexes(1);
 
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final Environment environment = world.addProcess("node", "region").start();
-    private BitSet unavailableStreams = LATE_STREAM;
+    private StreamSet unavailableStreams = LATE_STREAM;
 
     @Test
     void delayedTrailingLaneKeepsItsPriorityWhileNewOutputLacksItsInput() {
@@ -82,7 +82,7 @@ class StepPolicyTest implements LaneInput, LaneSet.Listener {
     @Test
     void trailingLaneEndsOnceItCouldOnlyRepeatOutput() {
         LaneSet lanes = createLanes(SECOND);
-        unavailableStreams = StreamSets.EMPTY;
+        unavailableStreams = StreamSet.EMPTY;
         runStep(lanes, lanes.getForemostLane(), 50 * SECOND);
         lanes.recordDeadline(LATE_STREAM, 39 * SECOND, LIVE_FRONTIER);
         assertThat(lanes.tryForkLane(LIVE_FRONTIER, true)).isTrue();
@@ -123,8 +123,8 @@ class StepPolicyTest implements LaneInput, LaneSet.Listener {
     }
 
     @Override
-    public BitSet getStreams() {
-        return StreamSets.computeUnion(PRESENT_STREAM, LATE_STREAM);
+    public StreamSet getStreams() {
+        return StreamSet.uniteSets(PRESENT_STREAM, LATE_STREAM);
     }
 
     @Override
@@ -205,7 +205,7 @@ class StepPolicyTest implements LaneInput, LaneSet.Listener {
 
     /** Returns a lane that has read the late stream, and is 7 s behind the foremost lane. */
     private Lane readLateInput(LaneSet lanes) {
-        unavailableStreams = StreamSets.EMPTY;
+        unavailableStreams = StreamSet.EMPTY;
         lanes.recordDeadline(LATE_STREAM, 32 * SECOND, 33 * SECOND);
         assertThat(lanes.tryForkLane(LIVE_FRONTIER, true)).isTrue();
         Lane lane = lanes.getLanes().get(1);

@@ -5,17 +5,17 @@ import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.dataflow.input.InputCluster.createSegment;
 import static org.australis.dataflow.input.InputCluster.createSet;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.australis.dataflow.input.InputCluster.Row;
 import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.log.StreamSet;
 import org.junit.jupiter.api.Test;
 
 /** Eviction and spilling, with 85 KiB for encoded rows. */
 class BufferMemoryTest {
-    private static final BitSet BOTH_STREAMS = createSet(0, 1);
+    private static final StreamSet BOTH_STREAMS = createSet(0, 1);
 
     private final InputCluster cluster =
             new InputCluster(1, InputProtocolTest.CAPACITIES, List.of("home", "home"), true);

@@ -14,10 +14,10 @@ import java.util.stream.Stream;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.selection.Selection;
-import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.StreamGroup;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -123,14 +123,14 @@ class InputBufferTest {
                         && part.span().to() <= acceptedSpans.get(part.block()).to());
         assertThat(gap.to()).isBetween(span.from() + 1, span.to());
         for (long time = span.from(); time < span.to(); time++) {
-            BitSet neededStreams =
-                    BitSets.subtractSet(span.streams(), InputCluster.createSet(listStreams(emptySpans.stream(), time)));
-            BitSet bufferedStreams = InputCluster.createSet(listStreams(acceptedSpans.values().stream(), time));
+            StreamSet neededStreams = StreamSet.subtractSet(
+                    span.streams(), InputCluster.createSet(listStreams(emptySpans.stream(), time)));
+            StreamSet bufferedStreams = InputCluster.createSet(listStreams(acceptedSpans.values().stream(), time));
             assertThat(listStreams(parts.stream().map(InputBuffer.Part::span), time))
-                    .isEqualTo(BitSets.intersectSets(neededStreams, bufferedStreams).stream()
+                    .isEqualTo(StreamSet.intersectSets(neededStreams, bufferedStreams).stream()
                             .toArray());
             if (time <= gap.to()) {
-                assertThat(BitSets.subtractSet(neededStreams, bufferedStreams).equals(gap.streams()))
+                assertThat(StreamSet.subtractSet(neededStreams, bufferedStreams).equals(gap.streams()))
                         .isEqualTo(time < gap.to());
             }
         }
@@ -146,10 +146,10 @@ class InputBufferTest {
 
     private StreamSpan drawSpan() {
         long from = random.nextInt(END_TIME);
-        BitSet streams = hasManyGroups
+        StreamSet streams = hasManyGroups
                 ? InputCluster.createSet(random.ints(random.nextInt(4) == 0 ? 40 : 1, 0, STREAM_COUNT)
                         .toArray())
-                : BitSet.valueOf(new long[] {random.nextInt(1, 1 << 5)});
+                : StreamSet.fromBitSet(BitSet.valueOf(new long[] {random.nextInt(1, 1 << 5)}));
         return new StreamSpan(streams, from, from + random.nextInt(1, 15));
     }
 

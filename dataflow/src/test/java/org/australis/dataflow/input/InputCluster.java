@@ -3,7 +3,6 @@ package org.australis.dataflow.input;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -27,6 +26,7 @@ import org.australis.ingest.LocalPartitions;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.store.SegmentRows;
@@ -175,11 +175,11 @@ final class InputCluster {
         return new TableEntry.Stream(String.valueOf(index), "", "home", start, membershipVersion);
     }
 
-    static BitSet createSet(int... indexes) {
-        return IntStream.of(indexes).collect(BitSet::new, BitSet::set, BitSet::or);
+    static StreamSet createSet(int... indexes) {
+        return IntStream.of(indexes).collect(StreamSet::new, StreamSet::set, StreamSet::or);
     }
 
-    static EncodedEntry createSegment(BitSet streams, long from, long to, List<Row> rows) {
+    static EncodedEntry createSegment(StreamSet streams, long from, long to, List<Row> rows) {
         long[] times = rows.stream().mapToLong(Row::time).toArray();
         Batch batch = new Batch(times.length, times, new Column[] {
             new Column.Longs(times, null),
@@ -208,7 +208,7 @@ final class InputCluster {
                 1, table, table.streams(), null, _ -> true, false, selection, 2 * SECOND, isUrgent, isUrgent);
         return service.openReader(scope, new ScanReader.Listener() {
             @Override
-            public void onLiveSpan(BitSet streams, long from, long to, long originNanos) {
+            public void onLiveSpan(StreamSet streams, long from, long to, long originNanos) {
                 liveSpans.add(new StreamSpan(streams, from, to));
             }
 

@@ -8,7 +8,6 @@ import static org.australis.dataflow.input.InputCluster.createSegment;
 import static org.australis.dataflow.input.InputCluster.createSet;
 import static org.australis.dataflow.input.InputCluster.listRows;
 
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +26,7 @@ import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.ingest.store.SegmentRows;
 import org.australis.protocol.feed.MissingInput;
@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 
 /** The rules of the input protocol, between real members and a real reader. */
 class InputProtocolTest {
-    private static final BitSet BOTH_STREAMS = createSet(0, 1);
+    private static final StreamSet BOTH_STREAMS = createSet(0, 1);
     private static final Row OFFERED_ROW = new Row(5, 0, 1);
     private static final Row COMMITTED_ROW = new Row(6, 0, 2);
     private static final EncodedEntry OFFERED_SEGMENT = createSegment(BOTH_STREAMS, 0, 10, List.of(OFFERED_ROW));

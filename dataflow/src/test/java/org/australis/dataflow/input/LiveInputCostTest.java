@@ -6,7 +6,6 @@ import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.dataflow.input.InputCluster.createSegment;
 import static org.australis.dataflow.input.InputCluster.createSet;
 
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -16,11 +15,12 @@ import org.australis.core.io.Capacities;
 import org.australis.core.selection.Selection;
 import org.australis.dataflow.input.InputCluster.Row;
 import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.log.StreamSet;
 import org.junit.jupiter.api.Test;
 
 /** The WAN bytes and the delay of live input. Members a and b are in the home region, and c is the remote member. */
 class LiveInputCostTest {
-    private static final BitSet STREAMS = createSet(0);
+    private static final StreamSet STREAMS = createSet(0);
     private static final long SEGMENT_NANOS = 50 * MILLISECOND;
     private static final int ROWS_PER_SEGMENT = 500;
 

@@ -3,8 +3,8 @@ package org.australis.dataflow.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
-import java.util.BitSet;
 import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +33,6 @@ class LiveSpansTest {
     }
 
     private static StreamSpan createSpan(long from, long to) {
-        return new StreamSpan(BitSet.valueOf(new long[] {3}), from, to);
+        return new StreamSpan(StreamSet.fromIndexes(0, 1), from, to);
     }
 }

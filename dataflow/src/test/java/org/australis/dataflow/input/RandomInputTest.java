@@ -7,7 +7,6 @@ import static org.australis.dataflow.input.InputCluster.createSet;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +23,7 @@ import org.australis.core.selection.Selection;
 import org.australis.dataflow.input.InputCluster.Row;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -205,7 +205,7 @@ class RandomInputTest {
                 });
     }
 
-    private BitSet drawStreams(int requiredStream, IntPredicate isEligible) {
+    private StreamSet drawStreams(int requiredStream, IntPredicate isEligible) {
         return createSet(IntStream.range(0, STREAM_COUNT)
                 .filter(index ->
                         index == requiredStream || (hasStreamColumn && isEligible.test(index) && random.nextInt(4) > 0))

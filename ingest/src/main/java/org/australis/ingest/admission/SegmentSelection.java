@@ -7,6 +7,7 @@ import org.australis.core.batch.BatchRanges;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.Coverage;
 import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamProgress;
@@ -35,8 +36,8 @@ record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegme
         }
         BitSet abandonedRows = findAbandonedRows(logged, store.getColumns(), source);
         SegmentRows remainder = removeRows(source, abandonedRows);
-        BitSet activeStreams = (BitSet) extent.streams().clone();
-        BitSet pausedStreams = findPausedStreams(logged, extent);
+        StreamSet activeStreams = extent.streams().createCopy();
+        StreamSet pausedStreams = findPausedStreams(logged, extent);
         activeStreams.andNot(pausedStreams);
         return new SegmentSelection(
                 activeStreams.isEmpty()
@@ -52,7 +53,7 @@ record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegme
     }
 
     /** Returns the paused streams for which {@code extent} has a new span. */
-    static BitSet findPausedStreams(PartitionState logged, LogEntry.Segment extent) {
+    static StreamSet findPausedStreams(PartitionState logged, LogEntry.Segment extent) {
         return logged.selectInterruptedStreams(
                 extent.streams(),
                 stream -> stream.getState() == StreamState.PAUSED
@@ -60,7 +61,7 @@ record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegme
     }
 
     /** Returns the name of the first of {@code streams}, or empty. */
-    static String getFirstName(PartitionState logged, BitSet streams) {
+    static String getFirstName(PartitionState logged, StreamSet streams) {
         return streams.isEmpty()
                 ? ""
                 : logged.getStream(streams.nextSetBit(0)).getDefinition().name();

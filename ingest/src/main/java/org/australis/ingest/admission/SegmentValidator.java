@@ -1,7 +1,6 @@
 package org.australis.ingest.admission;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.australis.catalog.metadata.TableEntry;
@@ -19,6 +18,7 @@ import org.australis.core.value.Values;
 import org.australis.core.wire.WireReader;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.store.SegmentRows;
 import org.australis.ingest.store.StreamColumns;
 import org.australis.protocol.source.SourceMessage;
@@ -30,11 +30,11 @@ final class SegmentValidator {
 
     private final StreamColumns columns;
     private final TableDefinition table;
-    private final BitSet streams;
+    private final StreamSet streams;
     private final SourceMessage.Segment message;
     private int checkedRowCount;
 
-    private SegmentValidator(StreamColumns columns, BitSet streams, SourceMessage.Segment message) {
+    private SegmentValidator(StreamColumns columns, StreamSet streams, SourceMessage.Segment message) {
         this.columns = columns;
         this.table = columns.getTable();
         this.streams = streams;
@@ -42,7 +42,7 @@ final class SegmentValidator {
     }
 
     /** Returns the segment as a log entry. In a segment of one stream, NULL stream and site values are filled in. */
-    static SegmentRows validate(StreamColumns columns, BitSet streams, SourceMessage.Segment message) {
+    static SegmentRows validate(StreamColumns columns, StreamSet streams, SourceMessage.Segment message) {
         return new SegmentValidator(columns, streams, message).validateSegment();
     }
 

@@ -1,6 +1,5 @@
 package org.australis.ingest.admission;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.australis.core.AustralisException;
@@ -9,6 +8,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
 import org.australis.ingest.state.PartitionState;
@@ -81,7 +81,7 @@ public final class Sequencer {
     @Nullable
     StreamProgress findRestoredStream(LogEntry.Segment segment) {
         PartitionState logged = member.getStore().getLogged();
-        BitSet streams = logged.selectInterruptedStreams(
+        StreamSet streams = logged.selectInterruptedStreams(
                 segment.streams(),
                 stream -> segment.from() < stream.getRestoreTime()
                         && !stream.getCoverage()
@@ -119,7 +119,7 @@ public final class Sequencer {
 
     private @Nullable AustralisException checkGap(Primary primary, LogEntry.Segment segment, StreamSpan gap) {
         PartitionState logged = member.getStore().getLogged();
-        BitSet pausedStreams =
+        StreamSet pausedStreams =
                 logged.selectInterruptedStreams(gap.streams(), stream -> stream.getState() == StreamState.PAUSED);
         if (!pausedStreams.isEmpty()) {
             // A deposed primary may have missed a RESUME. It cannot commit this entry, so its refusal never holds.

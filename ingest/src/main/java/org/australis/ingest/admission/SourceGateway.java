@@ -1,7 +1,6 @@
 package org.australis.ingest.admission;
 
 import java.io.UncheckedIOException;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,6 +13,7 @@ import org.australis.catalog.Catalog;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
 import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.log.StreamSets;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
@@ -55,7 +55,7 @@ public final class SourceGateway {
     /** A session that gets announcements. */
     private static final class Watcher {
         private final Set<String> unresolvedStreams = new LinkedHashSet<>();
-        private final BitSet streams = new BitSet();
+        private final StreamSet streams = new StreamSet();
         private LogPosition announced = LogPosition.NONE;
     }
 
@@ -195,7 +195,7 @@ public final class SourceGateway {
 
     /** Makes a live segment readable ahead of the log, unless the primary will refuse it as far as this member can tell. */
     void handleCopy(Session session, SourceMessage.Segment message) {
-        BitSet streams = findStreams(message);
+        StreamSet streams = findStreams(message);
         if (streams == null
                 || !member.acceptsOffers()
                 || message.originNanos() == SourceMessage.NO_ORIGIN
@@ -228,8 +228,8 @@ public final class SourceGateway {
     }
 
     /** Returns the indexes of a segment's streams, or null if the creation of one is not known to be committed. */
-    private @Nullable BitSet findStreams(SourceMessage.Segment message) {
-        BitSet streams = new BitSet();
+    private @Nullable StreamSet findStreams(SourceMessage.Segment message) {
+        StreamSet streams = new StreamSet();
         for (String name : message.streams()) {
             int index = member.getStore().getCommitted().findStreamIndex(name);
             if (index < 0) {
@@ -264,7 +264,7 @@ public final class SourceGateway {
     private MemberMessage.Receipt admitSegment(Session session, SourceMessage.Segment message) {
         PartitionStore store = member.getStore();
         MemberMessage.Receipt deferral = new MemberMessage.Receipt(message.id(), null, null);
-        BitSet streams = findStreams(message);
+        StreamSet streams = findStreams(message);
         String hold = catalog.describeRestoreHold();
         if (!hold.isEmpty()) {
             return new MemberMessage.Receipt(
@@ -314,7 +314,7 @@ public final class SourceGateway {
         }
         SegmentRows segment = selection.comparedSegment();
         PartitionState logged = member.getStore().getLogged();
-        BitSet pausedStreams = SegmentSelection.findPausedStreams(logged, segment.segment());
+        StreamSet pausedStreams = SegmentSelection.findPausedStreams(logged, segment.segment());
         if (pausedStreams.isEmpty()) {
             return details;
         }

@@ -65,7 +65,7 @@ public final class Chunk {
     /** Built on the first lookup, and kept while the chunk is loaded. */
     private @Nullable StreamIndex streamIndex;
     /** The streams with rows. It is set by a lookup in the sealed chunk, and kept when the chunk is unloaded. */
-    private @Nullable BitSet sealedStreams;
+    private @Nullable StreamSet sealedStreams;
 
     private Chunk(Storage storage, String path, int version, long firstIndex, long priorRowsEnd) {
         this.version = version;
@@ -249,12 +249,12 @@ public final class Chunk {
     }
 
     /** Returns false only if no entry has rows of {@code streams}. It does no I/O. */
-    boolean mayHaveRowsOf(BitSet streams) {
+    boolean mayHaveRowsOf(StreamSet streams) {
         return sealedStreams == null || sealedStreams.intersects(streams);
     }
 
     /** Returns a superset of the offsets of the segments that have rows and one of {@code streams}. */
-    BitSet findOffsets(BitSet streams) {
+    BitSet findOffsets(StreamSet streams) {
         load();
         if (streamIndex == null) {
             streamIndex = new StreamIndex();

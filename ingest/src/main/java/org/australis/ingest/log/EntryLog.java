@@ -2,7 +2,6 @@ package org.australis.ingest.log;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -498,7 +497,7 @@ public final class EntryLog {
     }
 
     /** Like the other overload, but may skip the segments that have none of {@code streams}, unless that is null. */
-    public void visitSegments(long minIndex, long from, long to, @Nullable BitSet streams, SegmentVisitor visitor) {
+    public void visitSegments(long minIndex, long from, long to, @Nullable StreamSet streams, SegmentVisitor visitor) {
         for (Chunk chunk : chunks.descendingMap().values()) {
             ChunkSummary summary = chunk.getSummary();
             if ((summary == null || summary.mayHaveRowsIn(from, to))

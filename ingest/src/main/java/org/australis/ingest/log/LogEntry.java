@@ -1,6 +1,5 @@
 package org.australis.ingest.log;
 
-import java.util.BitSet;
 import java.util.List;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
@@ -58,7 +57,7 @@ public sealed interface LogEntry {
      * @param digest the value of {@code RowHash.computeDigest}
      */
     record Segment(
-            BitSet streams,
+            StreamSet streams,
             long from,
             long to,
             boolean abandoned,
@@ -67,11 +66,11 @@ public sealed interface LogEntry {
             long rowsEnd,
             long digest)
             implements LogEntry {
-        public static Segment describe(BitSet streams, long from, long to, Batch rows) {
+        public static Segment describe(StreamSet streams, long from, long to, Batch rows) {
             return describe(streams, from, to, BatchRanges.wrapBatch(rows));
         }
 
-        public static Segment describe(BitSet streams, long from, long to, BatchRanges ranges) {
+        public static Segment describe(StreamSet streams, long from, long to, BatchRanges ranges) {
             long firstRowTime = Timestamps.END;
             long rowsEnd = Timestamps.BEGINNING;
             int rowCount = 0;
@@ -87,12 +86,12 @@ public sealed interface LogEntry {
             return new Segment(streams, from, to, false, rowCount, firstRowTime, rowsEnd, digest);
         }
 
-        public static Segment createEmpty(BitSet streams, long from, long to, boolean abandoned) {
+        public static Segment createEmpty(StreamSet streams, long from, long to, boolean abandoned) {
             return new Segment(streams, from, to, abandoned, 0, Timestamps.END, Timestamps.BEGINNING, 0);
         }
 
         private static Segment readFields(WireReader reader) {
-            BitSet streams = StreamSets.read(reader);
+            StreamSet streams = StreamSets.read(reader);
             long from = reader.readLong();
             long to = reader.readLong();
             boolean abandoned = reader.readBoolean();
@@ -162,7 +161,7 @@ public sealed interface LogEntry {
     }
 
     /** Pauses or resumes streams. Closing needs no entry type: it is a segment that ends at {@code Timestamps.END}. */
-    record PauseChange(BitSet streams, boolean paused) implements LogEntry {
+    record PauseChange(StreamSet streams, boolean paused) implements LogEntry {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.PAUSE_CHANGE);
@@ -187,7 +186,7 @@ public sealed interface LogEntry {
     }
 
     /** Spans of {@code streams} before {@code time} may be lost. {@code Timestamps.BEGINNING} says that none will be sent again. */
-    record RestoreTimeChange(BitSet streams, long time) implements LogEntry {
+    record RestoreTimeChange(StreamSet streams, long time) implements LogEntry {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.RESTORE_TIME_CHANGE);

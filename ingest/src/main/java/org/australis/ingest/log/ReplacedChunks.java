@@ -1,7 +1,6 @@
 package org.australis.ingest.log;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -74,7 +73,7 @@ final class ReplacedChunks {
     }
 
     private void addChunk(Chunk chunk, List<LogEntry> entries) {
-        Map<BitSet, SpanSet> spansByStreams = new HashMap<>();
+        Map<StreamSet, SpanSet> spansByStreams = new HashMap<>();
         for (LogEntry entry : entries) {
             if (entry instanceof LogEntry.Segment segment) {
                 spansByStreams

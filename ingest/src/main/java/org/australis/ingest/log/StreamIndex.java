@@ -13,10 +13,10 @@ final class StreamIndex {
 
     private final Int2ObjectMap<IntArrayList> offsetsByStream = new Int2ObjectOpenHashMap<>();
     private final BitSet unindexedOffsets = new BitSet();
-    private final BitSet streamsWithRows = new BitSet();
+    private final StreamSet streamsWithRows = new StreamSet();
     private int entryCount;
 
-    BitSet getStreams() {
+    StreamSet getStreams() {
         return streamsWithRows;
     }
 
@@ -38,7 +38,7 @@ final class StreamIndex {
     }
 
     /** Returns a superset of the offsets of the segments that have rows and one of {@code streams}. */
-    BitSet findOffsets(BitSet streams) {
+    BitSet findOffsets(StreamSet streams) {
         BitSet offsets = (BitSet) unindexedOffsets.clone();
         for (int stream = streams.nextSetBit(0); stream >= 0; stream = streams.nextSetBit(stream + 1)) {
             IntArrayList streamOffsets = offsetsByStream.get(stream);

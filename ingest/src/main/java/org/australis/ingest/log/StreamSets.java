@@ -1,6 +1,5 @@
 package org.australis.ingest.log;
 
-import java.util.BitSet;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
@@ -11,7 +10,7 @@ public final class StreamSets {
 
     private StreamSets() {}
 
-    public static void write(WireWriter writer, BitSet streams) {
+    public static void write(WireWriter writer, StreamSet streams) {
         int end = 0;
         for (int start = streams.nextSetBit(0); start >= 0; start = streams.nextSetBit(end)) {
             end = streams.nextClearBit(start);
@@ -21,8 +20,8 @@ public final class StreamSets {
         writer.writeVarLong(0);
     }
 
-    public static BitSet read(WireReader reader) {
-        BitSet streams = new BitSet();
+    public static StreamSet read(WireReader reader) {
+        StreamSet streams = new StreamSet();
         for (int length = reader.readCount(MAX_STREAM_COUNT); length > 0; length = reader.readCount(MAX_STREAM_COUNT)) {
             int start = reader.readCount(MAX_STREAM_COUNT);
             streams.set(start, start + length);

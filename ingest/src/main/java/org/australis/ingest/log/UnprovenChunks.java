@@ -1,6 +1,5 @@
 package org.australis.ingest.log;
 
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +45,7 @@ public final class UnprovenChunks {
      * @param rowSpansByStream the committed spans of each stream, from its first row to the end of its last one
      */
     public boolean lacksCommittedSpan(List<List<Span>> rowSpansByStream) {
-        Map<BitSet, SpanSet> coverageByStreams = new HashMap<>();
+        Map<StreamSet, SpanSet> coverageByStreams = new HashMap<>();
         long missingRowsEnd = Timestamps.BEGINNING;
         boolean hasGap = false;
         long nextIndex = 1;
@@ -78,7 +77,7 @@ public final class UnprovenChunks {
                         rowSpans.getFirst().from() + 1, rowSpans.getLast().to() - 1);
                 uncovered.remove(Timestamps.BEGINNING, missingRowsEnd);
             }
-            for (Map.Entry<BitSet, SpanSet> coverage : coverageByStreams.entrySet()) {
+            for (Map.Entry<StreamSet, SpanSet> coverage : coverageByStreams.entrySet()) {
                 if (coverage.getKey().get(stream)) {
                     coverage.getValue().toList().forEach(span -> uncovered.remove(span.from(), span.to()));
                 }

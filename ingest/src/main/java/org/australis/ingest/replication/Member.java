@@ -1,7 +1,6 @@
 package org.australis.ingest.replication;
 
 import java.io.UncheckedIOException;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +13,7 @@ import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.store.SegmentRows;
@@ -204,7 +204,7 @@ public final class Member {
         replica.recordDemand();
     }
 
-    public void recordSourceActivity(BitSet streams) {
+    public void recordSourceActivity(StreamSet streams) {
         peers.recordSourceActivity(streams);
     }
 

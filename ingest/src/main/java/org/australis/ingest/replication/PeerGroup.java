@@ -1,12 +1,12 @@
 package org.australis.ingest.replication;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.australis.ingest.log.StreamSet;
 import org.australis.protocol.source.Term;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.TrafficClass;
@@ -21,7 +21,7 @@ final class PeerGroup {
     private final Replica replica;
     private final MemberClocks clocks;
     private final Map<String, Peer> peers = new TreeMap<>();
-    private final BitSet activeStreams = new BitSet();
+    private final StreamSet activeStreams = new StreamSet();
 
     private static final class Peer {
         private final PeerSession session;
@@ -155,7 +155,7 @@ final class PeerGroup {
         }
     }
 
-    void recordSourceActivity(BitSet streams) {
+    void recordSourceActivity(StreamSet streams) {
         activeStreams.or(streams);
         replica.store.getView().recordSourceActivity(streams, 0);
     }

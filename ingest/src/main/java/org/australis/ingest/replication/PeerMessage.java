@@ -1,11 +1,11 @@
 package org.australis.ingest.replication;
 
-import java.util.BitSet;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.core.wire.Json;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.log.StreamSets;
 import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
@@ -114,7 +114,7 @@ sealed interface PeerMessage {
             long silenceNanos,
             long queueNanos,
             long wallNanos,
-            BitSet activeStreams)
+            StreamSet activeStreams)
             implements PeerMessage {
         @Override
         public void write(WireWriter writer) {

@@ -3,7 +3,6 @@ package org.australis.ingest.replication;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +14,7 @@ import org.australis.core.batch.Batch;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -135,7 +135,7 @@ public final class Primary {
         LogEntry.Restore restore = LogEntry.Restore.createAt(
                 replica.endpoint.environment().clock().wallNanos(),
                 replica.catalog.getSnapshot().get(TableEntry.KIND, id.table()).definition());
-        BitSet streams = new BitSet();
+        StreamSet streams = new StreamSet();
         streams.set(0, replica.store.getLogged().getStreams().size());
         append(
                 replica.getCopyState() == CopyState.RESTORED

@@ -1,7 +1,6 @@
 package org.australis.ingest.state;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.log.StreamSets;
 import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
@@ -25,13 +25,13 @@ public final class PartitionState {
      * @param time consumers of an earlier version do not advance their stable output beyond it
      * @param closedStreams the streams that were closed at the fence
      */
-    public record Fence(long membershipVersion, long time, BitSet closedStreams) {}
+    public record Fence(long membershipVersion, long time, StreamSet closedStreams) {}
 
     private final List<StreamProgress> streams = new ArrayList<>();
     private final StreamRuns<StreamContent> contents = new StreamRuns<>();
 
     /** A superset of the streams that are paused, or have a restore time or an abandoned span. */
-    private final BitSet interruptedStreams = new BitSet();
+    private final StreamSet interruptedStreams = new StreamSet();
 
     private final Map<String, Integer> streamIndexes = new HashMap<>();
     private final List<Fence> fences = new ArrayList<>();
@@ -117,11 +117,11 @@ public final class PartitionState {
     }
 
     /** Returns the indexes of the streams that are in {@code state}. */
-    public BitSet findStreams(StreamState state) {
+    public StreamSet findStreams(StreamState state) {
         if (state == StreamState.PAUSED) {
             return selectInterruptedStreams(interruptedStreams, stream -> stream.getState() == state);
         }
-        BitSet indexes = new BitSet();
+        StreamSet indexes = new StreamSet();
         for (int index = 0; index < streams.size(); index++) {
             indexes.set(index, streams.get(index).getState() == state);
         }
@@ -129,7 +129,7 @@ public final class PartitionState {
     }
 
     /** Returns those of {@code indexes} whose coverage satisfies {@code condition}. */
-    public BitSet selectStreams(BitSet indexes, Predicate<Coverage> condition) {
+    public StreamSet selectStreams(StreamSet indexes, Predicate<Coverage> condition) {
         return contents.selectStreams(indexes, content -> condition.test(content.coverage));
     }
 
@@ -137,8 +137,8 @@ public final class PartitionState {
      * Returns those of {@code indexes} that satisfy {@code condition}, which must imply that the stream is paused, or has a restore time or
      * an abandoned span.
      */
-    public BitSet selectInterruptedStreams(BitSet indexes, Predicate<StreamProgress> condition) {
-        BitSet result = new BitSet();
+    public StreamSet selectInterruptedStreams(StreamSet indexes, Predicate<StreamProgress> condition) {
+        StreamSet result = new StreamSet();
         if (interruptedStreams.intersects(indexes)) {
             indexes.stream().filter(index -> condition.test(streams.get(index))).forEach(result::set);
         }
@@ -176,7 +176,7 @@ public final class PartitionState {
     }
 
     /** Returns the parts of a segment that are absent. */
-    public List<StreamSpan> findGaps(BitSet segmentStreams, long from, long to) {
+    public List<StreamSpan> findGaps(StreamSet segmentStreams, long from, long to) {
         return contents.collectSpans(segmentStreams, content -> content.coverage.findGaps(from, to));
     }
 
@@ -232,7 +232,7 @@ public final class PartitionState {
     }
 
     private void applySegment(LogEntry.Segment segment) {
-        BitSet indexes = segment.streams();
+        StreamSet indexes = segment.streams();
         contents.updateValues(indexes, content -> content.addSegment(segment));
         if (segment.abandoned()) {
             interruptedStreams.or(indexes);

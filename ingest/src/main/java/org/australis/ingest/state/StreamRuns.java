@@ -1,12 +1,12 @@
 package org.australis.ingest.state;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.australis.core.time.Span;
+import org.australis.ingest.log.StreamSet;
 
 /**
  * A mutable value per stream. Consecutive streams with equal values share one, as a <em>run</em>. The streams of a source
@@ -55,7 +55,7 @@ public final class StreamRuns<T extends StreamRuns.Value<T>> {
     }
 
     /** Applies {@code action} to the values of {@code streams}, and of no others. */
-    public void updateValues(BitSet streams, Consumer<T> action) {
+    public void updateValues(StreamSet streams, Consumer<T> action) {
         int end = 0;
         for (int start = streams.nextSetBit(0); start >= 0; start = streams.nextSetBit(end)) {
             end = streams.nextClearBit(start);
@@ -72,8 +72,8 @@ public final class StreamRuns<T extends StreamRuns.Value<T>> {
     }
 
     /** Returns those of {@code streams} whose values satisfy {@code condition}. */
-    public BitSet selectStreams(BitSet streams, Predicate<T> condition) {
-        BitSet result = new BitSet();
+    public StreamSet selectStreams(StreamSet streams, Predicate<T> condition) {
+        StreamSet result = new StreamSet();
         for (int index = streams.nextSetBit(0); index >= 0; index = streams.nextSetBit(getRunEnd(index))) {
             if (condition.test(getValue(index))) {
                 result.set(index, getRunEnd(index));
@@ -84,7 +84,7 @@ public final class StreamRuns<T extends StreamRuns.Value<T>> {
     }
 
     /** Returns whether the value of one of {@code streams} satisfies {@code condition}. */
-    public boolean hasMatch(BitSet streams, Predicate<T> condition) {
+    public boolean hasMatch(StreamSet streams, Predicate<T> condition) {
         for (int index = streams.nextSetBit(0); index >= 0; index = streams.nextSetBit(getRunEnd(index))) {
             if (condition.test(getValue(index))) {
                 return true;
@@ -94,7 +94,7 @@ public final class StreamRuns<T extends StreamRuns.Value<T>> {
     }
 
     /** Like {@link StreamSpan#collect}, with one call of {@code spanFinder} per run. */
-    public List<StreamSpan> collectSpans(BitSet streams, Function<T, List<Span>> spanFinder) {
+    public List<StreamSpan> collectSpans(StreamSet streams, Function<T, List<Span>> spanFinder) {
         return StreamSpan.collectRuns(
                 streams,
                 index -> Math.min(getRunEnd(index), streams.nextClearBit(index)),

@@ -1,7 +1,6 @@
 package org.australis.ingest.state;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,21 +8,22 @@ import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.australis.core.time.Span;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 
 /** One span of several streams. */
-public record StreamSpan(BitSet streams, long from, long to) {
+public record StreamSpan(StreamSet streams, long from, long to) {
     /** Groups the spans that {@code spanFinder} returns for each stream index by span. */
-    public static List<StreamSpan> collect(BitSet streams, IntFunction<List<Span>> spanFinder) {
+    public static List<StreamSpan> collect(StreamSet streams, IntFunction<List<Span>> spanFinder) {
         return collectRuns(streams, stream -> stream + 1, spanFinder);
     }
 
     /** The spans of a stream apply to all streams from it to its result of {@code runEndFinder}. */
     static List<StreamSpan> collectRuns(
-            BitSet streams, IntUnaryOperator runEndFinder, IntFunction<List<Span>> spanFinder) {
+            StreamSet streams, IntUnaryOperator runEndFinder, IntFunction<List<Span>> spanFinder) {
         int runEnd = 0;
-        Map<Span, BitSet> streamsBySpan = new LinkedHashMap<>();
+        Map<Span, StreamSet> streamsBySpan = new LinkedHashMap<>();
         Span lastSpan = null;
-        BitSet lastStreams = null;
+        StreamSet lastStreams = null;
         for (int stream = streams.nextSetBit(0); stream >= 0; stream = streams.nextSetBit(runEnd)) {
             runEnd = runEndFinder.applyAsInt(stream);
             for (Span span : spanFinder.apply(stream)) {
@@ -33,7 +33,7 @@ public record StreamSpan(BitSet streams, long from, long to) {
                         || span.from() != lastSpan.from()
                         || span.to() != lastSpan.to()) {
                     lastSpan = span;
-                    lastStreams = streamsBySpan.computeIfAbsent(span, _ -> new BitSet());
+                    lastStreams = streamsBySpan.computeIfAbsent(span, _ -> new StreamSet());
                 }
                 lastStreams.set(stream, runEnd);
             }
@@ -43,8 +43,8 @@ public record StreamSpan(BitSet streams, long from, long to) {
         return result;
     }
 
-    public boolean containsStreams(BitSet otherStreams) {
-        BitSet remainder = (BitSet) otherStreams.clone();
+    public boolean containsStreams(StreamSet otherStreams) {
+        StreamSet remainder = otherStreams.createCopy();
         remainder.andNot(streams);
         return remainder.isEmpty();
     }

@@ -1,7 +1,6 @@
 package org.australis.ingest.store;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.LogGap;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamProgress;
 
 /**
@@ -70,7 +70,7 @@ final class IntactSpans {
         return new Span(retainedFrom, Timestamps.END);
     }
 
-    private void collectCoverage(List<LogGap> gaps, long endIndex, Map<BitSet, SpanSet> coverageByStreams) {
+    private void collectCoverage(List<LogGap> gaps, long endIndex, Map<StreamSet, SpanSet> coverageByStreams) {
         long chunkStart = log.findChunkStart(log.findHeldEnd(endIndex) - 1);
         if (chunkStart == 0) {
             spans = computeSpans(coverageByStreams);
@@ -90,7 +90,7 @@ final class IntactSpans {
         });
     }
 
-    private SpanSet computeSpans(Map<BitSet, SpanSet> coverageByStreams) {
+    private SpanSet computeSpans(Map<StreamSet, SpanSet> coverageByStreams) {
         List<SpanSet> uncoveredByStream = new ArrayList<>();
         for (StreamProgress stream : store.getCommitted().getStreams()) {
             SpanSet uncovered = new SpanSet();

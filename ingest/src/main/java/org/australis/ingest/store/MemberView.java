@@ -2,7 +2,6 @@ package org.australis.ingest.store;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.IntSummaryStatistics;
 import java.util.Iterator;
@@ -32,6 +31,7 @@ import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.EntryRange;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.RecordBlock;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamProgress;
 import org.australis.ingest.state.StreamRuns;
@@ -280,15 +280,15 @@ public final class MemberView implements PartitionView {
     }
 
     /** Records a sign of life from the sources of some streams, {@code ageNanos} ago. */
-    public void recordSourceActivity(BitSet streamIndexes, long ageNanos) {
+    public void recordSourceActivity(StreamSet streamIndexes, long ageNanos) {
         long expiryNanos = Timestamps.subtract(clock.monotonicNanos() + sourceTimeoutNanos, ageNanos);
         inputs.updateValues(
-                streamIndexes.get(0, streams.size()),
+                streamIndexes.selectBelow(streams.size()),
                 input -> input.activityExpiryNanos = Math.max(input.activityExpiryNanos, expiryNanos));
     }
 
     /** Returns whether all rows of some streams in {@code [from, to)} are readable already. An empty span is. */
-    public boolean isReceived(BitSet streamIndexes, long from, long to) {
+    public boolean isReceived(StreamSet streamIndexes, long from, long to) {
         return from >= to || !inputs.hasMatch(streamIndexes, input -> !input.coverage.contains(from, to));
     }
 
@@ -361,11 +361,15 @@ public final class MemberView implements PartitionView {
         }
         recordSourceActivity(segment.streams(), 0);
         for (StreamSpan part : parts) {
-            BitSet indexes = part.streams().get(0, committedStreams.size());
+            StreamSet indexes = part.streams().selectBelow(committedStreams.size());
             long finiteEnd = Math.clamp(segment.getFiniteEnd(), part.from(), part.to());
             if (!segment.abandoned() && finiteEnd > part.from() && !indexes.isEmpty()) {
                 LiveArrival arrival = new LiveArrival(
-                        new StreamSpan(indexes, part.from(), finiteEnd), originNanos, now, segment.rowCount());
+                        new StreamSpan(indexes, part.from(), finiteEnd),
+                        originNanos,
+                        now,
+                        segment.rowCount(),
+                        segment.rowsEnd());
                 observers.forEach(observer -> observer.onArrival(arrival));
                 recentArrivals.add(arrival);
                 removeOldArrivals();

@@ -1,6 +1,5 @@
 package org.australis.ingest.store;
 
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.australis.core.AustralisException;
@@ -8,6 +7,7 @@ import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.PartitionState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,9 +17,9 @@ final class PauseMigration {
     private static final Logger LOG = LoggerFactory.getLogger(PauseMigration.class);
 
     private final PartitionState state;
-    private final BitSet pausedStreams = new BitSet();
+    private final StreamSet pausedStreams = new StreamSet();
     /** The streams whose pause may have begun in a trimmed entry. A {@code PauseChange} or a segment with rows decides it. */
-    private final BitSet undecidedStreams = new BitSet();
+    private final StreamSet undecidedStreams = new StreamSet();
 
     private final Map<Integer, SpanSet> undecidedSpans = new HashMap<>();
 
@@ -62,7 +62,7 @@ final class PauseMigration {
     }
 
     private void applySegment(LogEntry.Segment segment) {
-        BitSet streams = segment.streams();
+        StreamSet streams = segment.streams();
         if (segment.rowCount() > 0) {
             undecidedStreams.andNot(streams);
         } else if (segment.to() != Timestamps.END

@@ -2,7 +2,6 @@ package org.australis.ingest.store;
 
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 
 /** Relates the stream and site columns of a table to the streams of a partition. */
@@ -82,7 +82,7 @@ public final class StreamColumns {
 
     /** Returns those rows of a segment that belong to {@code part}. */
     public Batch selectRows(LogEntry.Segment segment, Batch rows, StreamSpan part) {
-        BitSet excludedStreams = (BitSet) segment.streams().clone();
+        StreamSet excludedStreams = segment.streams().createCopy();
         excludedStreams.andNot(part.streams());
         if (excludedStreams.equals(segment.streams())) {
             return Batch.EMPTY;

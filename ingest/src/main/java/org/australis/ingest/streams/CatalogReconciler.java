@@ -1,7 +1,6 @@
 package org.australis.ingest.streams;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.australis.catalog.Catalog;
@@ -12,6 +11,7 @@ import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
 import org.australis.ingest.state.PartitionState;
@@ -41,7 +41,7 @@ public final class CatalogReconciler {
     private long repairNanos = Long.MAX_VALUE;
 
     /** Committed streams whose absence from the catalog a transaction has confirmed. The local copy may be stale. */
-    private final BitSet unlistedStreams = new BitSet();
+    private final StreamSet unlistedStreams = new StreamSet();
 
     public CatalogReconciler(Endpoint endpoint, Catalog catalog, Member member) {
         this.endpoint = endpoint;
@@ -78,7 +78,7 @@ public final class CatalogReconciler {
     private void logListedStreams(Primary primary, TableEntry table) {
         PartitionState logged = member.getStore().getLogged();
         List<TableEntry.Stream> missingStreams = new ArrayList<>();
-        BitSet supersededStreams = new BitSet();
+        StreamSet supersededStreams = new StreamSet();
         for (TableEntry.Stream stream : table.streams()) {
             int index = logged.findStreamIndex(stream.name());
             boolean isLocal = stream.region().equals(member.getEntry().id().region());
@@ -110,9 +110,9 @@ public final class CatalogReconciler {
     }
 
     /** Returns the committed, unclosed streams that have no logged rows and that {@code table} does not list. */
-    private BitSet findUnlistedStreams(TableEntry table) {
+    private StreamSet findUnlistedStreams(TableEntry table) {
         Set<TableEntry.Stream> listedStreams = Set.copyOf(table.streams());
-        BitSet indexes = new BitSet();
+        StreamSet indexes = new StreamSet();
         for (int index = 0;
                 index < member.getStore().getCommitted().getStreams().size();
                 index++) {
@@ -127,7 +127,7 @@ public final class CatalogReconciler {
     }
 
     private void repairCatalog(CatalogSnapshot snapshot, TableEntry table) {
-        BitSet candidates = findUnlistedStreams(table);
+        StreamSet candidates = findUnlistedStreams(table);
         PartitionState committed = member.getStore().getCommitted();
         List<TableEntry.Stream> streams = StreamDefinitions.mergeStreams(
                 table,

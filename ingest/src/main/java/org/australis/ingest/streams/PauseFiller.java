@@ -3,7 +3,6 @@ package org.australis.ingest.streams;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,6 +25,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
 import org.australis.ingest.state.PartitionState;
@@ -89,15 +89,15 @@ public final class PauseFiller {
     }
 
     /** Returns the paused streams, except those whose {@code RESUME} a restore may have lost. */
-    static BitSet findFilledStreams(PartitionState state) {
-        BitSet streams = new BitSet();
+    static StreamSet findFilledStreams(PartitionState state) {
+        StreamSet streams = new StreamSet();
         state.findStreams(StreamState.PAUSED).stream()
                 .filter(index -> !state.getStream(index).isRestored())
                 .forEach(streams::set);
         return streams;
     }
 
-    static void fillStreams(Primary primary, PartitionState logged, BitSet streams, long time, boolean abandoned) {
+    static void fillStreams(Primary primary, PartitionState logged, StreamSet streams, long time, boolean abandoned) {
         for (StreamSpan gap : logged.findGaps(streams, Timestamps.BEGINNING, time)) {
             primary.append(LogEntry.Segment.createEmpty(gap.streams(), gap.from(), gap.to(), abandoned));
         }
@@ -142,7 +142,7 @@ public final class PauseFiller {
     private void fillPausedStreams(Primary primary) {
         neededPartitions.clear();
         PartitionState logged = member.getStore().getLogged();
-        BitSet pausedStreams = findFilledStreams(logged);
+        StreamSet pausedStreams = findFilledStreams(logged);
         if (pausedStreams.isEmpty()) {
             remoteBoundaries.clear();
             return;
@@ -153,7 +153,7 @@ public final class PauseFiller {
         remoteBoundaries.keySet().retainAll(neededPartitions);
     }
 
-    private Map<Long, BitSet> groupByFillTime(PartitionState logged, BitSet pausedStreams) {
+    private Map<Long, StreamSet> groupByFillTime(PartitionState logged, StreamSet pausedStreams) {
         PartitionId ownId = member.getEntry().id();
         long clockTime = member.getClocks().getMedianTime();
         StreamMethods.Boundaries own = computeBoundaries(logged, clockTime);
@@ -168,10 +168,10 @@ public final class PauseFiller {
             }
         }
 
-        Map<Long, BitSet> streamsByTime = new TreeMap<>();
+        Map<Long, StreamSet> streamsByTime = new TreeMap<>();
         pausedStreams.stream()
                 .forEach(index -> streamsByTime
-                        .computeIfAbsent(fillTimes[index], _ -> new BitSet())
+                        .computeIfAbsent(fillTimes[index], _ -> new StreamSet())
                         .set(index));
         return streamsByTime;
     }

@@ -1,7 +1,6 @@
 package org.australis.ingest.streams;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,6 +19,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.admission.SourceGateway;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.replication.CopyState;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
@@ -209,7 +209,7 @@ public final class StreamCoordinator {
             member.recordDemand();
         }
         Primary primary = getPrimary();
-        BitSet streams = findStreams(request.streams());
+        StreamSet streams = findStreams(request.streams());
         if (request.state() != null) {
             requireVersion(primary, streams, request.version());
         }
@@ -221,7 +221,7 @@ public final class StreamCoordinator {
         return awaitClosedStreams(primary, request);
     }
 
-    private void requireVersion(Primary primary, BitSet streams, StreamMethods.@Nullable StateVersion version) {
+    private void requireVersion(Primary primary, StreamSet streams, StreamMethods.@Nullable StateVersion version) {
         if (version == null
                 || !version.term().equals(primary.getTerm())
                 || streams.stream()
@@ -292,7 +292,7 @@ public final class StreamCoordinator {
 
     private CompletableFuture<StreamMethods.Holes> abandonUnsentSpans(Primary primary, StreamMethods.Holes holes) {
         PartitionState logged = store.getLogged();
-        BitSet streams = new BitSet();
+        StreamSet streams = new StreamSet();
         holes.spansByStream().keySet().stream()
                 .mapToInt(logged::findStreamIndex)
                 .filter(index -> index >= 0)
@@ -307,7 +307,7 @@ public final class StreamCoordinator {
                         .flatMap(
                                 span -> logged.getStream(index).getCoverage().findGaps(span.from(), span.to()).stream())
                         .toList());
-        BitSet restoredStreams = new BitSet();
+        StreamSet restoredStreams = new StreamSet();
         streams.stream().filter(index -> logged.getStream(index).isRestored()).forEach(restoredStreams::set);
         if (!restoredStreams.isEmpty()) {
             primary.append(new LogEntry.RestoreTimeChange(restoredStreams, Timestamps.BEGINNING));
@@ -325,7 +325,7 @@ public final class StreamCoordinator {
         return primary.awaitCommit().thenApply(_ -> new StreamMethods.Holes(holes.id(), spansByStream));
     }
 
-    static void closeStreams(Primary primary, PartitionState logged, BitSet streams) {
+    static void closeStreams(Primary primary, PartitionState logged, StreamSet streams) {
         abandonSpans(primary, streams, index -> findHoles(logged.getStream(index)));
         PauseFiller.fillStreams(primary, logged, streams, Timestamps.END, false);
     }
@@ -335,7 +335,7 @@ public final class StreamCoordinator {
         return coverage.findGaps(Timestamps.BEGINNING, coverage.getLastBoundary());
     }
 
-    private static void abandonSpans(Primary primary, BitSet streams, IntFunction<List<Span>> spanFinder) {
+    private static void abandonSpans(Primary primary, StreamSet streams, IntFunction<List<Span>> spanFinder) {
         for (StreamSpan hole : StreamSpan.collect(streams, spanFinder)) {
             primary.append(LogEntry.Segment.createEmpty(hole.streams(), hole.from(), hole.to(), true));
         }
@@ -343,7 +343,7 @@ public final class StreamCoordinator {
 
     /** Closed streams are left as they are, so that a site can be paused when some of its streams have ended. It also logs a
      * stream that has the state already, so that a delayed statement cannot override this one. */
-    private void changePause(Primary primary, BitSet streams, boolean paused) {
+    private void changePause(Primary primary, StreamSet streams, boolean paused) {
         PartitionState logged = store.getLogged();
 
         streams.andNot(logged.findStreams(StreamState.CLOSED));
@@ -359,9 +359,9 @@ public final class StreamCoordinator {
         }
     }
 
-    private BitSet findStreams(List<TableEntry.Stream> definitions) {
+    private StreamSet findStreams(List<TableEntry.Stream> definitions) {
         PartitionState logged = store.getLogged();
-        BitSet streams = new BitSet();
+        StreamSet streams = new StreamSet();
         for (TableEntry.Stream definition : definitions) {
             int index = logged.findStreamIndex(definition.name());
             if (index < 0 || !logged.getStream(index).getDefinition().equals(definition)) {

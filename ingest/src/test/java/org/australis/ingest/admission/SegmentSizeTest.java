@@ -3,7 +3,6 @@ package org.australis.ingest.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
@@ -18,6 +17,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.store.SegmentRows;
 import org.australis.ingest.store.StreamColumns;
 import org.australis.protocol.source.SourceMessage;
@@ -69,7 +69,7 @@ class SegmentSizeTest {
         byte[] encodedRows = BatchCodec.encode(createRows(rowCount));
         LongFunction<SegmentRows> validator = to -> SegmentValidator.validate(
                 columns,
-                BitSet.valueOf(new long[] {1}),
+                StreamSet.fromIndexes(0),
                 new SourceMessage.Segment(1, List.of("b"), 0, to, SourceMessage.NO_ORIGIN, encodedRows, false, false));
 
         SegmentRows segment = validator.apply(rowCount);
@@ -98,7 +98,7 @@ class SegmentSizeTest {
     private static SegmentRows validateRows(TableDefinition table, Batch rows) {
         return SegmentValidator.validate(
                 new StreamColumns(table, List.of(new TableEntry.Stream(STREAM, "", "region", 0, 0))),
-                BitSet.valueOf(new long[] {1}),
+                StreamSet.fromIndexes(0),
                 new SourceMessage.Segment(
                         1,
                         List.of(STREAM),

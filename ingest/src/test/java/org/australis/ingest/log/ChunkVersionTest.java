@@ -6,7 +6,6 @@ import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.australis.core.io.Environment;
@@ -250,7 +249,6 @@ class ChunkVersionTest {
     }
 
     private static EncodedEntry createEntry(int index) {
-        return EncodedEntry.encode(
-                LogEntry.Segment.createEmpty(BitSet.valueOf(new long[] {1}), index - 1L, index, false));
+        return EncodedEntry.encode(LogEntry.Segment.createEmpty(StreamSet.fromIndexes(0), index - 1L, index, false));
     }
 }

@@ -3,9 +3,9 @@ package org.australis.ingest.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.australis.ingest.log.StreamSet;
 import org.junit.jupiter.api.Test;
 
 class StreamRunsTest {
@@ -21,7 +21,7 @@ class StreamRunsTest {
                 expected.add(new Coverage(0));
             }
             for (int step = 0; step < 40; step++) {
-                BitSet streams = drawStreams(random);
+                StreamSet streams = drawStreams(random);
                 long from = random.nextInt(6);
                 long to = from + 1 + random.nextInt(3);
                 assertThat(runs.collectSpans(streams, content -> content.coverage.listSpans()))
@@ -41,7 +41,7 @@ class StreamRunsTest {
     @Test
     void mergesStreamsThatAdvanceTogetherAgain() {
         StreamRuns<StreamContent> runs = createRuns();
-        BitSet streams = new BitSet();
+        StreamSet streams = new StreamSet();
         streams.set(20);
         runs.updateValues(streams, content -> content.coverage.add(0, 1));
         streams.set(10, 60);
@@ -59,8 +59,8 @@ class StreamRunsTest {
         return runs;
     }
 
-    private static BitSet drawStreams(SplittableRandom random) {
-        BitSet streams = new BitSet();
+    private static StreamSet drawStreams(SplittableRandom random) {
+        StreamSet streams = new StreamSet();
         for (int count = 0; count < 2; count++) {
             int start = random.nextInt(STREAM_COUNT);
             streams.set(start, random.nextInt(start, STREAM_COUNT) + 1);

@@ -6,7 +6,6 @@ import static org.australis.core.time.Timestamps.END;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.australis.catalog.metadata.TableEntry;
@@ -24,6 +23,7 @@ import org.australis.ingest.ViewReads;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.LogScrubber;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 class LongLogTest {
     private static final TableDefinition TABLE =
             new TableDefinition("events", Schema.of(new Field("ts", DataType.TIMESTAMP)), false, 0, -1, -1, Map.of());
-    private static final BitSet STREAMS = BitSet.valueOf(new long[] {1});
+    private static final StreamSet STREAMS = StreamSet.fromIndexes(0);
 
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final SimulatedProcess process = world.addProcess("node", "region");

@@ -5,7 +5,6 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +22,7 @@ import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.protocol.source.Term;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
@@ -130,7 +130,7 @@ class MixedBackupTest {
             long[] times = {store.getLogged().getStream(stream).getCoverage().getFrontier()};
             Batch rows = new Batch(1, times, new Column[] {new Column.Longs(times, null)});
             LogEntry.Segment segment =
-                    LogEntry.Segment.describe(BitSet.valueOf(new long[] {1L << stream}), times[0], times[0] + 1, rows);
+                    LogEntry.Segment.describe(StreamSet.fromIndexes(stream), times[0], times[0] + 1, rows);
             appendEntry(store, entries, SegmentRows.encode(segment, rows).encoded());
         }
     }

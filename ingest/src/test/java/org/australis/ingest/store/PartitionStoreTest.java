@@ -8,7 +8,6 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -25,6 +24,7 @@ import org.australis.ingest.PartitionView;
 import org.australis.ingest.ViewReads;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.BeforeEach;
@@ -197,7 +197,7 @@ class PartitionStoreTest {
 
     private static EncodedEntry createSegment(long from, long to, long... times) {
         Batch rows = new Batch(times.length, times, new Column[] {new Column.Longs(times, null)});
-        return SegmentRows.encode(LogEntry.Segment.describe(BitSet.valueOf(new long[] {1}), from, to, rows), rows)
+        return SegmentRows.encode(LogEntry.Segment.describe(StreamSet.fromIndexes(0), from, to, rows), rows)
                 .encoded();
     }
 

@@ -6,7 +6,6 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
@@ -24,6 +23,7 @@ import org.australis.core.wire.WireWriter;
 import org.australis.ingest.log.Chunk;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.PartitionState;
 import org.australis.protocol.source.LogOutline;
 import org.australis.testkit.SimulatedProcess;
@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PauseMigrationTest {
     private static final TableDefinition TABLE =
             new TableDefinition("events", Schema.of(new Field("ts", DataType.TIMESTAMP)), false, 0, -1, -1, Map.of());
-    private static final BitSet STREAMS = BitSet.valueOf(new long[] {1});
+    private static final StreamSet STREAMS = StreamSet.fromIndexes(0);
     private static final List<LogEntry> ENTRIES = List.of(
             new LogEntry.StreamCreation(List.of(new TableEntry.Stream("a", "", "region", 0, 0))),
             LogEntry.Segment.createEmpty(STREAMS, 0, 10, false),

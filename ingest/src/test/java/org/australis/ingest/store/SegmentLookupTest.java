@@ -3,12 +3,12 @@ package org.australis.ingest.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.protocol.source.LogOutline;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
@@ -63,8 +63,8 @@ class SegmentLookupTest {
         return indexes;
     }
 
-    private static BitSet createStreams(int fromStream, int toStream) {
-        BitSet streams = new BitSet();
+    private static StreamSet createStreams(int fromStream, int toStream) {
+        StreamSet streams = new StreamSet();
         streams.set(fromStream, toStream);
         return streams;
     }

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.junit.jupiter.api.Test;
 
 class StepPlannerTest {
@@ -37,6 +37,6 @@ class StepPlannerTest {
     }
 
     private static LogEntry.Segment createSegment(int rowCount, long firstRowTime, long rowsEnd) {
-        return new LogEntry.Segment(new BitSet(), 0, SECOND, false, rowCount, firstRowTime, rowsEnd, 0);
+        return new LogEntry.Segment(new StreamSet(), 0, SECOND, false, rowCount, firstRowTime, rowsEnd, 0);
     }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -26,6 +25,7 @@ import org.australis.ingest.PartitionView;
 import org.australis.ingest.ViewReads;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,7 +50,7 @@ class WideRowStepTest {
         long[] times = LongStream.range(0, rowCount).toArray();
         Batch rows = new Batch(
                 rowCount, times, new Column[] {new Column.Longs(times, null), Column.Longs.repeatValue(1, rowCount)});
-        LogEntry.Segment segment = LogEntry.Segment.describe(BitSet.valueOf(new long[] {1}), 0, rowCount, rows);
+        LogEntry.Segment segment = LogEntry.Segment.describe(StreamSet.fromIndexes(0), 0, rowCount, rows);
         store.append(SegmentRows.encode(segment, rows).encoded(), null, PartitionView.NO_ORIGIN);
         store.commit(store.getLog().getLastIndex());
 
@@ -189,7 +189,7 @@ class WideRowStepTest {
         Batch rows = builder.buildWithTimeColumn(0);
         return SegmentRows.encode(
                         LogEntry.Segment.describe(
-                                BitSet.valueOf(new long[] {1L << streamIndex}), from, from + SEGMENT_ROW_COUNT, rows),
+                                StreamSet.fromIndexes(streamIndex), from, from + SEGMENT_ROW_COUNT, rows),
                         rows)
                 .encoded();
     }

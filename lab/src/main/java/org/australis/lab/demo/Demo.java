@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.skywatch.SkyWatchBenchmark;
+import org.australis.lab.skywatch.run.Boundaries;
 import org.australis.lab.skywatch.run.RunOptions;
 import org.australis.lab.skywatch.run.Scenario;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
@@ -48,6 +49,7 @@ public final class Demo {
                 RATE,
                 0,
                 SkyWatchTraffic.BEAMS_PER_SITE,
+                Boundaries.ALIGNED,
                 cluster,
                 SkyWatchWorkload.listQueries(REGION_COUNT, QUERY_NAMES),
                 Duration.ZERO,

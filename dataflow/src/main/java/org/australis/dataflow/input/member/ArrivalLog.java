@@ -2,7 +2,6 @@ package org.australis.dataflow.input.member;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +9,9 @@ import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Span;
-import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,7 +79,8 @@ final class ArrivalLog {
                         new StreamSpan(first.span().streams(), first.span().from(), to),
                         first.originNanos(),
                         first.arrivalNanos(),
-                        rowCount),
+                        rowCount,
+                        to),
                 endIndex);
     }
 
@@ -92,21 +92,17 @@ final class ArrivalLog {
     void addArrival(PartitionView.LiveArrival arrival) {
         Span span = new Span(arrival.span().from(), arrival.span().to());
         Long index = unsealedIndexes.get(span);
-        if (index == null || arrival.maxRowCount() > MAX_PUSHED_ROW_COUNT - getArrival(index).maxRowCount()) {
+        if (index == null
+                || arrival.maxRowCount()
+                        > MAX_PUSHED_ROW_COUNT - getArrival(index).maxRowCount()) {
             unsealedIndexes.put(span, getEndIndex());
-            arrivals.add(arrival.withSpan(
-                    new StreamSpan(BitSets.copySet(arrival.span().streams()), span.from(), span.to())));
+            arrivals.add(
+                    arrival.withSpan(new StreamSpan(arrival.span().streams().createCopy(), span.from(), span.to())));
             return;
         }
         PartitionView.LiveArrival earlier = getArrival(index);
         earlier.span().streams().or(arrival.span().streams());
-        arrivals.set(
-                (int) (index - firstIndex),
-                new PartitionView.LiveArrival(
-                        earlier.span(),
-                        Math.min(earlier.originNanos(), arrival.originNanos()),
-                        Math.max(earlier.arrivalNanos(), arrival.arrivalNanos()),
-                        earlier.maxRowCount() + arrival.maxRowCount()));
+        arrivals.set((int) (index - firstIndex), earlier.joinArrival(arrival, earlier.span()));
     }
 
     /** Ends a round of sends: the present arrivals never change again. */
@@ -133,7 +129,8 @@ final class ArrivalLog {
     }
 
     /** Returns the messages for some streams of an arrival. Until {@link #clearCaches}, each selection is applied and encoded once. */
-    List<InputMessage.LiveRows> encodeArrival(PartitionView.LiveArrival arrival, Selection selection, BitSet streams) {
+    List<InputMessage.LiveRows> encodeArrival(
+            PartitionView.LiveArrival arrival, Selection selection, StreamSet streams) {
         if (readRowCount > MAX_PUSHED_ROW_COUNT) {
             clearCaches();
         }

@@ -3,7 +3,7 @@ package org.australis.dataflow.input.member;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +12,7 @@ import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.PartitionView.LiveArrival;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,12 @@ import org.jspecify.annotations.Nullable;
  * streams completes the cell, or until its timeout. On a grid of 100, the segments {@code [30, 130)} and {@code [130, 230)} are published as
  * {@code [0, 100)} and {@code [100, 200)}, and {@code [200, 230)} follows if the stream stops.
  *
- * <p>Invariants: each instant of each arrival is published, with an origin no later than its own. Each published span is readable,
+ * <p>Invariants: each row of each arrival is published, with an origin no later than its own. Each published span is readable,
  * and has no abandoned part that is uncommitted. Spans may overlap.
  */
 final class BoundaryRounder {
     /** Up to this many distinct boundaries are published as they are, without delay. */
-    private static final int MAX_EXACT_BOUNDARY_COUNT = 16;
+    static final int MAX_EXACT_BOUNDARY_COUNT = 16;
 
     /** Arrivals are disjoint, so no two share it. */
     private record Boundary(int firstStream, long time) {}
@@ -50,8 +51,6 @@ final class BoundaryRounder {
     /** The segments that no other has continued, by their end, until their timeout. */
     private final Map<Boundary, Segment> lastSegments = new LinkedHashMap<>();
 
-    private final BitSet heldStreams = new BitSet();
-
     BoundaryRounder(PartitionView view, TimeGrid grid) {
         this.view = view;
         this.grid = grid;
@@ -68,11 +67,6 @@ final class BoundaryRounder {
         }
         lastSegments.put(new Boundary(firstStream, span.to()), segment);
         newSegments.add(segment);
-    }
-
-    /** Returns the streams that have had a held tail since the last {@link #publishSpans}. That call changes the result. */
-    BitSet getHeldStreams() {
-        return heldStreams;
     }
 
     /**
@@ -96,18 +90,36 @@ final class BoundaryRounder {
             }
         }
         newSegments.clear();
-        heldStreams.clear();
+        List<LiveArrival> dueTails = new ArrayList<>();
         lastSegments.values().removeIf(segment -> {
             LiveArrival tail = segment.heldTail;
             boolean isExpired = nowNanos >= computeExpiryNanos(tail == null ? segment.arrival : tail, deadlineNanos);
             if (tail != null && (isExpired || !isRounding)) {
-                publisher.accept(withArrivalNanos(tail, Math.max(nowNanos, tail.arrivalNanos())));
+                dueTails.add(withArrivalNanos(tail, Math.max(nowNanos, tail.arrivalNanos())));
                 segment.heldTail = null;
-            } else if (tail != null) {
-                heldStreams.or(tail.span().streams());
             }
             return isExpired;
         });
+        (dueTails.size() > MAX_EXACT_BOUNDARY_COUNT ? alignTails(dueTails) : dueTails).forEach(publisher);
+    }
+
+    /**
+     * Shortens tails, each by a part without rows, so that they have the fewest distinct ends: about the square root of their number. A
+     * lane takes a step for each end. The first and the last end stay.
+     */
+    private static List<LiveArrival> alignTails(List<LiveArrival> tails) {
+        tails.sort(Comparator.comparingLong(tail -> tail.span().to()));
+        long lastEnd = tails.getLast().span().to();
+        List<LiveArrival> alignedTails = new ArrayList<>(tails.size());
+        long end = Timestamps.BEGINNING;
+        for (LiveArrival tail : tails) {
+            StreamSpan span = tail.span();
+            if (end <= span.from() || end < tail.rowsEnd() || span.to() == lastEnd) {
+                end = span.to();
+            }
+            alignedTails.add(withTimes(tail, span.from(), end));
+        }
+        return alignedTails;
     }
 
     /** A tail leaves in time for its deadline. A late one still waits for its successor, or lateness would multiply the messages. */
@@ -136,11 +148,8 @@ final class BoundaryRounder {
         if (previousTail != null) {
             // Only the first cell has the earlier origin, so the deadline of the others does not pass early.
             long cellEnd = Timestamps.add(cellStart, grid.width());
-            LiveArrival firstCell = new LiveArrival(
-                    new StreamSpan(span.streams(), previousTail.span().from(), Math.min(cellEnd, span.to())),
-                    Math.min(previousTail.originNanos(), arrival.originNanos()),
-                    arrival.arrivalNanos(),
-                    Math.clamp((long) previousTail.maxRowCount() + arrival.maxRowCount(), 0, Integer.MAX_VALUE));
+            LiveArrival firstCell = previousTail.joinArrival(
+                    arrival, new StreamSpan(span.streams(), previousTail.span().from(), Math.min(cellEnd, span.to())));
             if (span.to() < cellEnd) {
                 return firstCell;
             }
@@ -152,7 +161,8 @@ final class BoundaryRounder {
                     new StreamSpan(span.streams(), cellStart, span.to()),
                     arrival.originNanos(),
                     arrival.arrivalNanos(),
-                    Math.max(1, arrival.maxRowCount()));
+                    Math.max(1, arrival.maxRowCount()),
+                    Math.max(span.from(), arrival.rowsEnd()));
         }
         long tailStart = Math.max(rest.span().from(), grid.roundDown(span.to()));
         if (rest.span().from() < tailStart) {
@@ -162,7 +172,7 @@ final class BoundaryRounder {
     }
 
     /** Returns whether the member has {@code [from, to)} of {@code streams}, and each abandoned part of it is committed. */
-    private boolean isPublishable(BitSet streams, long from, long to) {
+    private boolean isPublishable(StreamSet streams, long from, long to) {
         for (int index = streams.nextSetBit(0);
                 index >= 0;
                 index = streams.nextSetBit(view.findEqualStreamsEnd(index))) {
@@ -183,6 +193,7 @@ final class BoundaryRounder {
     }
 
     private static LiveArrival withArrivalNanos(LiveArrival arrival, long arrivalNanos) {
-        return new LiveArrival(arrival.span(), arrival.originNanos(), arrivalNanos, arrival.maxRowCount());
+        return new LiveArrival(
+                arrival.span(), arrival.originNanos(), arrivalNanos, arrival.maxRowCount(), arrival.rowsEnd());
     }
 }

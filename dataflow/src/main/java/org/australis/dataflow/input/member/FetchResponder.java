@@ -3,7 +3,6 @@ package org.australis.dataflow.input.member;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +21,7 @@ import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.ingest.LocalPartitions;
 import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.transport.session.Session;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,7 @@ final class FetchResponder {
     void startFetch(InputRequest.Fetch request) {
         PartitionView view = partitions.findPartition(request.partition());
         if (view != null && tryStartAnswer(new Answer(request, view, false))) {
-            membership.sendAdditions(view, new BitSet());
+            membership.sendAdditions(view, new StreamSet());
             resumeFetch();
         } else {
             session.close();
@@ -75,7 +75,7 @@ final class FetchResponder {
     void startRead(InputRequest.Read request) {
         PartitionView view = partitions.findPartition(request.partition());
         Set<TableEntry.Stream> streams = new HashSet<>(request.streams());
-        BitSet indexes = new BitSet();
+        StreamSet indexes = new StreamSet();
         for (int index = 0; view != null && index < view.getStreams().size(); index++) {
             indexes.set(index, streams.remove(view.getStreams().get(index).getDefinition()));
         }

@@ -1,19 +1,18 @@
 package org.australis.dataflow.input.member;
 
-import java.util.BitSet;
 import java.util.List;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.transport.session.Session;
 
 /** Keeps a session informed of a partition's streams and fences. */
 final class MembershipSender {
     private final Session session;
-    private final BitSet sentClosedStreams = new BitSet();
+    private final StreamSet sentClosedStreams = new StreamSet();
     private int sentStreamCount;
     private int sentFenceCount;
 
@@ -22,8 +21,8 @@ final class MembershipSender {
     }
 
     /** Sends what has been committed since the last call. Call it before sending any other state of {@code view}. */
-    void sendAdditions(PartitionView view, BitSet closedStreams) {
-        BitSet newlyClosedStreams = BitSets.subtractSet(closedStreams, sentClosedStreams);
+    void sendAdditions(PartitionView view, StreamSet closedStreams) {
+        StreamSet newlyClosedStreams = StreamSet.subtractSet(closedStreams, sentClosedStreams);
         if (!newlyClosedStreams.isEmpty()
                 || view.getStreams().size() > sentStreamCount
                 || view.getFences().size() > sentFenceCount) {

@@ -1,6 +1,5 @@
 package org.australis.dataflow.input.member;
 
-import org.australis.core.time.TimeGrid;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -9,6 +8,7 @@ import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
+import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.InputRequest;
@@ -76,13 +76,15 @@ final class PartitionPublisher implements PartitionView.Observer {
     void sendChanges(Predicate<Subscription> condition) {
         long now = clock.monotonicNanos();
         arrivals.removeExpired(now);
-        rounder.publishSpans(now - scheduler.getNetworkLagNanos(), findMinDeadlineNanos(), arrivals::addArrival);
+        long inputNanos = now - scheduler.getNetworkLagNanos();
+        long deadlineNanos = findMinDeadlineNanos();
+        rounder.publishSpans(inputNanos, deadlineNanos, arrivals::addArrival);
         List<Subscription> targets = subscriptions.stream()
                 .filter(condition)
                 .filter(Subscription::isWritable)
                 .toList();
         if (!targets.isEmpty()) {
-            InputMessage.Progress progress = progressReader.readProgress(rounder.getHeldStreams());
+            InputMessage.Progress progress = progressReader.readProgress(inputNanos, deadlineNanos);
             List<TableEntry.Stream> streams = catalogStreams.get();
             for (Subscription subscription : targets) {
                 subscription.sendCatalogStreams(streams);
@@ -95,7 +97,8 @@ final class PartitionPublisher implements PartitionView.Observer {
     private long findMinDeadlineNanos() {
         return subscriptions.stream()
                 .mapToLong(Subscription::getDeadlineNanos)
-                .reduce(PartitionView.ARRIVAL_HISTORY_NANOS, Math::min);
+                .min()
+                .orElse(0);
     }
 
     /** Call it twice per heartbeat interval. */

@@ -1,7 +1,6 @@
 package org.australis.dataflow.input.member;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +10,9 @@ import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 
 /**
@@ -28,7 +27,7 @@ record RowEncoder(TableDefinition table, Selection selection, int partRowCount) 
      */
     <T> List<T> encodeSpan(
             StreamSpan span, List<PartitionView.StreamRows> rows, BiFunction<StreamSpan, EncodedRows, T> partFactory) {
-        Map<BitSet, List<Batch>> batchesByStreams = new LinkedHashMap<>();
+        Map<StreamSet, List<Batch>> batchesByStreams = new LinkedHashMap<>();
         for (PartitionView.StreamRows part : rows) {
             Batch selectedRows = selection.selectRows(part.rows());
             if (!selectedRows.isEmpty()) {
@@ -38,7 +37,7 @@ record RowEncoder(TableDefinition table, Selection selection, int partRowCount) 
                         .add(selectedRows);
             }
         }
-        BitSet emptyStreams = BitSets.copySet(span.streams());
+        StreamSet emptyStreams = span.streams().createCopy();
         batchesByStreams.keySet().forEach(emptyStreams::andNot);
         if (!emptyStreams.isEmpty()) {
             batchesByStreams.put(emptyStreams, List.of());

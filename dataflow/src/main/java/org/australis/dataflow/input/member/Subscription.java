@@ -1,17 +1,16 @@
 package org.australis.dataflow.input.member;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.wire.BitSets;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.dataflow.input.wire.StreamGroup;
 import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.transport.session.Session;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,7 @@ final class Subscription {
     private final InputRequest.Subscribe request;
     private final ArrivalLog arrivals;
     private final MembershipSender membership;
-    private InputRequest.Push push = new InputRequest.Push(new BitSet(), Timestamps.BEGINNING);
+    private InputRequest.Push push = new InputRequest.Push(new StreamSet(), Timestamps.BEGINNING);
 
     /** The arrivals before this index preceded {@link #push}. */
     private long pushIndex;
@@ -72,9 +71,9 @@ final class Subscription {
 
     /** Moves the cursor back if streams are added, since their recent spans were announced without rows. */
     void setPushedStreams(InputRequest.Push newPush) {
-        BitSet oldStreams = push.streams();
-        BitSet newStreams = newPush.streams();
-        if (oldStreams != null && (newStreams == null || !BitSets.isSubset(newStreams, oldStreams))) {
+        StreamSet oldStreams = push.streams();
+        StreamSet newStreams = newPush.streams();
+        if (oldStreams != null && (newStreams == null || !StreamSet.isSubset(newStreams, oldStreams))) {
             nextIndex = 0;
         }
         push = newPush;
@@ -94,7 +93,7 @@ final class Subscription {
                 progress.groups().stream()
                         .filter(group -> group.activity() == StreamGroup.Activity.CLOSED)
                         .map(StreamGroup::streams)
-                        .reduce(new BitSet(), BitSets::uniteSets));
+                        .reduce(new StreamSet(), StreamSet::uniteSets));
         boolean hasOmittedRows = nextIndex < arrivals.getFirstIndex();
         nextIndex = Math.max(nextIndex, arrivals.getFirstIndex());
         while (nextIndex < arrivals.getEndIndex() && session.isWritable()) {
@@ -121,10 +120,10 @@ final class Subscription {
         boolean isRepeated = nextIndex < announcedEndIndex;
 
         boolean isRecent = clock.monotonicNanos() - arrival.arrivalNanos() <= request.maxAgeNanos();
-        BitSet pushedStreams = new BitSet();
+        StreamSet pushedStreams = new StreamSet();
         if (isRecent && (nextIndex >= pushIndex || span.to() > push.from())) {
             pushedStreams =
-                    BitSets.intersectSets(span.streams(), Objects.requireNonNullElse(push.streams(), span.streams()));
+                    StreamSet.intersectSets(span.streams(), Objects.requireNonNullElse(push.streams(), span.streams()));
         }
         if (!pushedStreams.isEmpty()) {
             arrivals.encodeArrival(arrival, request.selection(), pushedStreams)
@@ -132,7 +131,7 @@ final class Subscription {
         }
         if (!isRepeated && !pushedStreams.equals(span.streams())) {
             StreamSpan announcedSpan =
-                    new StreamSpan(BitSets.subtractSet(span.streams(), pushedStreams), span.from(), span.to());
+                    new StreamSpan(StreamSet.subtractSet(span.streams(), pushedStreams), span.from(), span.to());
             session.send(new InputMessage.LiveRows(announcedSpan, arrival.originNanos(), null)::write);
         }
         return isRecent;

@@ -1,6 +1,5 @@
 package org.australis.dataflow.input.wire;
 
-import java.util.BitSet;
 import java.util.List;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
@@ -9,6 +8,7 @@ import org.australis.core.time.Span;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.log.StreamSets;
 import org.australis.ingest.state.StreamSpan;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +88,7 @@ public sealed interface InputRequest {
      * @param streams null for all streams, also future ones
      * @param from the rows of earlier live spans that end by this time are not sent
      */
-    record Push(@Nullable BitSet streams, long from) implements InputRequest {
+    record Push(@Nullable StreamSet streams, long from) implements InputRequest {
         @Override
         public void write(WireWriter writer) {
             MessageHeader.writeType(writer, Type.PUSH);

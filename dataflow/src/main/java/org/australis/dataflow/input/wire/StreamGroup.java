@@ -1,11 +1,13 @@
 package org.australis.dataflow.input.wire;
 
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.time.Span;
+import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.log.StreamSets;
 
 /**
@@ -15,7 +17,7 @@ import org.australis.ingest.log.StreamSets;
  * @param uncommittedSpans what the member holds beyond the frontier, in time order and without abandoned spans
  */
 public record StreamGroup(
-        BitSet streams, long committedFrontier, long rowsEnd, Activity activity, List<Span> uncommittedSpans) {
+        StreamSet streams, long committedFrontier, long rowsEnd, Activity activity, List<Span> uncommittedSpans) {
     /** The ordinals are part of the wire format. */
     public enum Activity {
         RESPONSIVE,
@@ -49,6 +51,18 @@ public record StreamGroup(
             heldEnd = span.to();
         }
         return time < heldEnd ? heldEnd : Timestamps.END;
+    }
+
+    /** Returns the spans that the member has, committed or not, each rounded inward to {@code grid}. */
+    public List<Span> listHeldSpans(TimeGrid grid) {
+        List<Span> spans = new ArrayList<>(1);
+        for (long from = Timestamps.BEGINNING, to; from != Timestamps.END; from = to) {
+            to = findHoldingChange(from);
+            if (holdsTime(from) && grid.roundUp(from) < grid.roundDown(to)) {
+                spans.add(new Span(grid.roundUp(from), grid.roundDown(to)));
+            }
+        }
+        return spans;
     }
 
     public long getLiveFrontier() {

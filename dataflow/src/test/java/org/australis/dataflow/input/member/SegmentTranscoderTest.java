@@ -3,7 +3,6 @@ package org.australis.dataflow.input.member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -20,6 +19,7 @@ import org.australis.core.time.Span;
 import org.australis.core.wire.WireReader;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.junit.jupiter.api.Test;
 
 class SegmentTranscoderTest {
@@ -100,7 +100,7 @@ class SegmentTranscoderTest {
     }
 
     private static LogEntry.Segment describeSegment(long from, Batch rows) {
-        return LogEntry.Segment.describe(BitSet.valueOf(new long[] {1}), from, from + SEGMENT_DURATION, rows);
+        return LogEntry.Segment.describe(StreamSet.fromIndexes(0), from, from + SEGMENT_DURATION, rows);
     }
 
     /** The integers of a column have a random width, and some columns have NULLs. */

@@ -94,11 +94,12 @@ public final class DeployedBenchmark {
                 outputDirectory,
                 String.format(
                         Locale.ROOT,
-                        "%s, seed %d, rate %d, %d streams per site, %d regions, %d queries (%08x), start %d, ramp %s, warm-up %s, fault %s, load %d s",
+                        "%s, seed %d, rate %d, %d streams per site, %s boundaries, %d regions, %d queries (%08x), start %d, ramp %s, warm-up %s, fault %s, load %d s",
                         options.scenario().formatName(),
                         options.seed(),
                         options.rate(),
                         options.beamsPerSite(),
+                        options.boundaries().formatName(),
                         options.cluster().regionCount(),
                         options.queries().size(),
                         options.queries().stream()

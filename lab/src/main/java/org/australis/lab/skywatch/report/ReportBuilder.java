@@ -58,6 +58,7 @@ public final class ReportBuilder {
                 "machine_core_count",
                 run.isDeployed() ? null : Runtime.getRuntime().availableProcessors());
         report.addFigure("streams_per_site", options.beamsPerSite());
+        report.addFigure("boundaries", options.boundaries().formatName());
         report.addFigure("query_count", options.queries().size());
         report.addFigure("subscription_count", findings.subscriptions().size());
         report.addFigure("tuple_count", run.load().tupleCount());

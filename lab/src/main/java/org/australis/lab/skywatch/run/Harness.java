@@ -57,7 +57,7 @@ final class Harness implements AutoCloseable {
         this.listener = listener;
         this.outputDirectory = outputDirectory;
         client = AustralisClient.connect(directory, LocalClusterOptions.formatRegionName(regionIndex));
-        load = new LoadGenerator(clock);
+        load = new LoadGenerator(clock, options.boundaries(), options.seed());
     }
 
     AustralisClient getClient() {

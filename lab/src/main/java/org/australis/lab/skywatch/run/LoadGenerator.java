@@ -1,6 +1,8 @@
 package org.australis.lab.skywatch.run;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.HdrHistogram.ConcurrentHistogram;
@@ -27,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The open-loop sources: one per site and one for the notices, with one thread and one client per region. Each sends
- * one segment per tick when the clock reaches the tick's end, whether or not earlier ones are acknowledged.
+ * one segment per tick when the clock reaches the tick's end, whether or not earlier ones are acknowledged. With
+ * {@link Boundaries#INDEPENDENT}, each stream of a site sends its segments when the clock reaches their ends.
  */
 final class LoadGenerator implements AutoCloseable {
     /** Empty ticks before tick 0, during which the sources connect. */
@@ -37,6 +41,8 @@ final class LoadGenerator implements AutoCloseable {
     private static final String CLIENT_NAME = "source";
 
     private final WallClock clock;
+    private final Boundaries boundaries;
+    private final long seed;
     private final List<AustralisClient> clients = new ArrayList<>();
     private final List<List<SiteSource>> sourcesByRegion = new ArrayList<>();
     private final Histogram latenessMicros = new ConcurrentHistogram(2);
@@ -60,8 +66,12 @@ final class LoadGenerator implements AutoCloseable {
         }
     }
 
-    LoadGenerator(WallClock clock) {
+    private record StreamSegment(SiteSource source, StreamCutter.Segment segment) {}
+
+    LoadGenerator(WallClock clock, Boundaries boundaries, long seed) {
         this.clock = clock;
+        this.boundaries = boundaries;
+        this.seed = seed;
     }
 
     /** Opens the sources of the regions, whose streams must exist. Each takes several round trips, so the regions run concurrently. */
@@ -120,39 +130,85 @@ final class LoadGenerator implements AutoCloseable {
     }
 
     private void sendTicks(SkyWatchTraffic traffic, List<SiteSource> sources, AcknowledgementLog log) {
+        Map<SiteSource, StreamCutter> cutters = new LinkedHashMap<>();
+        List<SiteSource> alignedSources = new ArrayList<>(sources);
         long tick = -LEAD_IN_TICKS;
         for (; !closed && claimTick(tick); tick++) {
             long to = traffic.getTickStart(tick + 1);
-            // Generating in the middle of the tick keeps it away from the moment at which the cluster is busiest.
-            clock.sleepUntil(to - SkyWatchTraffic.TICK_DURATION / 2);
-            Batch[] batches = new Batch[sources.size()];
-            for (int index = 0; index < batches.length; index++) {
-                batches[index] = sources.get(index).generateRows(traffic, tick);
+            if (cutters.isEmpty()) {
+                // Generating in the middle of the tick keeps it away from the moment at which the cluster is busiest.
+                clock.sleepUntil(to - SkyWatchTraffic.TICK_DURATION / 2);
             }
+            Batch[] batches = new Batch[alignedSources.size()];
+            for (int index = 0; index < batches.length; index++) {
+                batches[index] = alignedSources.get(index).generateRows(traffic, tick);
+            }
+            long currentTick = tick;
+            sendStreamSegments(
+                    cutters,
+                    (source, cutter) -> cutter.cutSegments(source.generateRows(traffic, currentTick), to),
+                    log);
             clock.sleepUntil(to);
             for (int index = 0; index < batches.length; index++) {
-                SiteSource source = sources.get(index);
+                SiteSource source = alignedSources.get(index);
                 long from = tick == -LEAD_IN_TICKS ? source.start() : traffic.getTickStart(tick);
-                sendSegment(source, from, to, batches[index], log);
+                sendSegment(source.source(), source.streams(), from, to, batches[index], log);
             }
             if (tick >= 0) {
                 latenessMicros.recordValue((clock.getTime() - to) / Timestamps.MICROSECOND);
             }
+            if (tick == -LEAD_IN_TICKS && boundaries == Boundaries.INDEPENDENT) {
+                sources.stream()
+                        .filter(source -> source.site() >= 0)
+                        .forEach(source -> cutters.put(
+                                source,
+                                new StreamCutter(
+                                        seed, source.site(), source.streams().size(), to)));
+                alignedSources.removeAll(cutters.keySet());
+            }
         }
+        long endTime = traffic.getTickStart(tick);
+        sendStreamSegments(cutters, (_, cutter) -> cutter.cutLastSegments(endTime), log);
         for (int index = 0; index < sources.size() && !closed; index++) {
-            sendSegment(sources.get(index), traffic.getTickStart(tick), Timestamps.END, Batch.EMPTY, log);
+            SiteSource source = sources.get(index);
+            sendSegment(source.source(), source.streams(), endTime, Timestamps.END, Batch.EMPTY, null);
         }
     }
 
-    private void sendSegment(SiteSource source, long from, long to, Batch rows, AcknowledgementLog log) {
+    /** Logs the acknowledgements of one stream per site, so that the size of the log does not depend on their number. */
+    private void sendStreamSegments(
+            Map<SiteSource, StreamCutter> cutters,
+            BiFunction<SiteSource, StreamCutter, List<StreamCutter.Segment>> segmentGetter,
+            AcknowledgementLog log) {
+        List<StreamSegment> segments = new ArrayList<>();
+        cutters.forEach((source, cutter) -> segmentGetter
+                .apply(source, cutter)
+                .forEach(segment -> segments.add(new StreamSegment(source, segment))));
+        segments.sort(Comparator.comparingLong(entry -> entry.segment().to()));
+        for (int index = 0; index < segments.size() && !closed; index++) {
+            SiteSource source = segments.get(index).source();
+            StreamCutter.Segment segment = segments.get(index).segment();
+            clock.sleepUntil(segment.to());
+            sendSegment(
+                    source.source(),
+                    List.of(source.streams().get(segment.beam())),
+                    segment.from(),
+                    segment.to(),
+                    segment.rows(),
+                    segment.beam() == 0 ? log : null);
+        }
+    }
+
+    private void sendSegment(
+            Source source, List<String> streams, long from, long to, Batch rows, @Nullable AcknowledgementLog log) {
         maxUnacknowledgedCount.accumulate(unacknowledgedCount.incrementAndGet());
         tupleCount.add(rows.rowCount());
-        var _ = source.source().send(source.streams(), from, to, rows).whenComplete((_, error) -> {
+        var _ = source.send(streams, from, to, rows).whenComplete((_, error) -> {
             if (error != null) {
                 recordFailure(error);
                 return;
             }
-            if (to != Timestamps.END) {
+            if (log != null) {
                 log.addAcknowledgement(to, clock.getTime());
             }
             unacknowledgedCount.decrementAndGet();

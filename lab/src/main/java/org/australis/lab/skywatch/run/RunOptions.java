@@ -29,6 +29,7 @@ public record RunOptions(
         int rate,
         int burstRate,
         int beamsPerSite,
+        Boundaries boundaries,
         LocalClusterOptions cluster,
         List<SkyWatchQuery> queries,
         Duration ramp,

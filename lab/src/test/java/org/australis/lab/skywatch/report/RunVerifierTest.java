@@ -26,6 +26,7 @@ import org.australis.lab.skywatch.reference.InputView;
 import org.australis.lab.skywatch.reference.QueryResult;
 import org.australis.lab.skywatch.reference.ReferenceResults;
 import org.australis.lab.skywatch.reference.SkyWatchInput;
+import org.australis.lab.skywatch.run.Boundaries;
 import org.australis.lab.skywatch.run.LoadFigures;
 import org.australis.lab.skywatch.run.MetricHistory;
 import org.australis.lab.skywatch.run.Placement;
@@ -261,6 +262,7 @@ class RunVerifierTest {
                 2000,
                 0,
                 SkyWatchTraffic.BEAMS_PER_SITE,
+                Boundaries.ALIGNED,
                 cluster,
                 List.of(query),
                 Duration.ZERO,
