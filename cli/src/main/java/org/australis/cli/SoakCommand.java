@@ -94,6 +94,11 @@ final class SoakCommand implements Callable<Integer> {
                     "Also copy the files of the running nodes one by one during the faults, and restore some nodes.")
     boolean drawsBackups;
 
+    @Option(
+            names = "--independent-boundaries",
+            description = "Give each site 20 streams, each of which ends its segments at a phase of its own.")
+    boolean hasIndependentBoundaries;
+
     @Option(names = "--trace", description = "Log every segment and event with its virtual time and process.")
     boolean tracing;
 
@@ -123,9 +128,12 @@ final class SoakCommand implements Callable<Integer> {
                     spec.commandLine(),
                     "--lifecycle cannot be combined with --streams, --overload, --faults, --chains or --default-capacities");
         }
-        if (drawsBackups && (changesStreams || runsLifecycle || utilizationPercent != null)) {
+        if ((drawsBackups || hasIndependentBoundaries)
+                && (changesStreams || runsLifecycle || utilizationPercent != null)) {
             throw new ParameterException(
-                    spec.commandLine(), "--backups cannot be combined with --streams, --lifecycle or --overload");
+                    spec.commandLine(),
+                    (drawsBackups ? "--backups" : "--independent-boundaries")
+                            + " cannot be combined with --streams, --lifecycle or --overload");
         }
         if (utilizationPercent != null) {
             validateOverloadOptions(utilizationPercent);
@@ -165,6 +173,9 @@ final class SoakCommand implements Callable<Integer> {
             return new OverloadSimulation(seed, utilizationPercent, triggers, output::println);
         }
         RandomSimulation simulation = new RandomSimulation(seed, faultKinds, !usesDefaultCapacities, drawsChains);
+        if (hasIndependentBoundaries) {
+            simulation.enableIndependentBoundaries();
+        }
         return drawsBackups ? simulation.enableBackups() : simulation;
     }
 

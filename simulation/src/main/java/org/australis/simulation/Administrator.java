@@ -97,9 +97,9 @@ public final class Administrator {
         });
     }
 
-    private static String formatAlteration(int site, boolean byStream, String action) {
+    private String formatAlteration(int site, boolean byStream, String action) {
         return byStream
-                ? InputData.listStreams(InputData.EVENTS, site).stream()
+                ? simulation.getSource(site).listEventStreams().stream()
                         .map(stream -> "ALTER STREAM '" + stream + "' INTO " + InputData.EVENTS + " " + action + ";")
                         .collect(Collectors.joining("\n"))
                 : "ALTER SITE '" + site + "' " + action;

@@ -107,6 +107,24 @@ public final class Simulation {
             int initialSiteCount,
             long retentionNanos,
             long maxRaisedDelayNanos) {
+        this(
+                world,
+                topology,
+                new InputData(world.getSeed()),
+                queries,
+                initialSiteCount,
+                retentionNanos,
+                maxRaisedDelayNanos);
+    }
+
+    public Simulation(
+            SimulatedWorld world,
+            Topology topology,
+            InputData input,
+            List<QuerySpec> queries,
+            int initialSiteCount,
+            long retentionNanos,
+            long maxRaisedDelayNanos) {
         this.maxRaisedDelayNanos = maxRaisedDelayNanos;
         this.retentionNanos = retentionNanos;
         this.world = world;
@@ -119,7 +137,7 @@ public final class Simulation {
         sampler = new ClusterSampler(world, cluster.getConfig());
         cluster.executeSql(InputData.formatSchema(retentionNanos));
         cluster.await(cluster.getAdmin().loadReferenceTable(InputData.LABELS, InputData.createLabels()));
-        createSources(initialSiteCount);
+        createSources(input, initialSiteCount);
         for (String region : List.of(
                 topology.listRegions().getFirst(), topology.listRegions().getLast())) {
             subscriberEndpoints.computeIfAbsent(region, key -> cluster.createClient("subscriber-" + key, key));
@@ -318,13 +336,12 @@ public final class Simulation {
         }
     }
 
-    private void createSources(int initialSiteCount) {
-        InputData input = new InputData(world.getSeed());
+    private void createSources(InputData input, int initialSiteCount) {
         for (int site = 0; site < topology.getSiteCount(); site++) {
             Endpoint endpoint = cluster.createClient(Topology.getSourceName(site), topology.getRegionOfSite(site));
             SourceHistory source = new SourceHistory(endpoint, site, input, reference, retentionNanos);
             sources.add(source);
-            pendingSites.add(new SiteCreator(world, endpoint, site, source));
+            pendingSites.add(new SiteCreator(world, endpoint, input, site, source));
             if (site < initialSiteCount) {
                 pendingSites.remove().createStreams();
                 world.runUntil(source::isStarted, COMPLETION_TIMEOUT_NANOS);

@@ -22,14 +22,16 @@ final class SiteCreator {
     private final SimulatedWorld world;
     private final Endpoint endpoint;
     private final AdminClient admin;
+    private final InputData input;
     private final int site;
     private final SourceHistory source;
     private final Deque<String> pendingTables;
     private long latestStart = Timestamps.BEGINNING;
 
-    SiteCreator(SimulatedWorld world, Endpoint endpoint, int site, SourceHistory source) {
+    SiteCreator(SimulatedWorld world, Endpoint endpoint, InputData input, int site, SourceHistory source) {
         this.world = world;
         this.endpoint = endpoint;
+        this.input = input;
         this.site = site;
         this.source = source;
         admin = new AdminClient(endpoint);
@@ -53,7 +55,7 @@ final class SiteCreator {
     }
 
     private void createAbsentStreams(String table, AdminMethods.TableDescription description) {
-        List<String> absentStreams = new ArrayList<>(InputData.listStreams(table, site));
+        List<String> absentStreams = new ArrayList<>(input.listStreams(table, site));
         for (AdminMethods.StreamDescription stream : description.streams()) {
             if (absentStreams.remove(stream.name())) {
                 latestStart = Math.max(latestStart, stream.start());

@@ -34,14 +34,16 @@ final class Substitutes {
             Function<MemberLink, StreamSet> lackFinder,
             long nowNanos) {
         assignmentsByNode.values().removeIf(assignment -> nowNanos >= assignment.expiryNanos());
-        StreamSet unassignedStreams = lackingStreams.createCopy();
+        StreamSet unassignedStreams = lackingStreams;
         for (int index = 0; index < links.size() && !unassignedStreams.isEmpty(); index++) {
             StreamSet streams = StreamSet.subtractSet(unassignedStreams, lackFinder.apply(links.get(index)));
             assignStreams(links.get(index), streams, nowNanos);
-            unassignedStreams.andNot(streams);
+            unassignedStreams = StreamSet.subtractSet(unassignedStreams, streams);
         }
         // Each member lacks another part of these streams.
-        links.forEach(link -> assignStreams(link, unassignedStreams, nowNanos));
+        for (MemberLink link : links) {
+            assignStreams(link, unassignedStreams, nowNanos);
+        }
     }
 
     private void assignStreams(MemberLink link, StreamSet streams, long nowNanos) {

@@ -7,6 +7,7 @@ import static org.australis.dataflow.input.InputCluster.createSet;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.australis.core.io.Capacities;
 import org.australis.core.selection.ColumnRange;
 import org.australis.core.selection.RangeFilter;
@@ -33,8 +35,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * and the buffer overflows. Committed reads, and tentative reads that are later vouched, must return exactly the true rows.
  */
 class RandomInputTest {
-    private static final int STREAM_COUNT = 4;
-    private static final int END_TIME = 300;
+    private static final int MANY_STREAM_COUNT = 48;
 
     /** Reads from time 0 on, and compares the rows whose values are at least {@code minValue}. */
     private final class CheckedReader {
@@ -65,9 +66,10 @@ class RandomInputTest {
         }
 
         void readTentativeRows() {
-            long from = cursor + random.nextInt(30);
-            InputCoverage coverage = reader.findCoverage(from, from + random.nextInt(1, 20));
-            InputRows rows = reader.read(from, coverage.to(), coverage.buffered(), false, false, 1000)
+            long from = cursor + drawDuration(0, 30);
+            InputCoverage coverage = reader.findCoverage(from, from + drawDuration(1, 20));
+            InputRows rows = reader.read(
+                            from, coverage.to(), coverage.buffered(), false, false, timeUnit == 1 ? 1000 : 100_000)
                     .resultNow();
             assertThat(rows.to()).isEqualTo(coverage.to());
             assertThat(InputCluster.listRows(rows))
@@ -95,11 +97,16 @@ class RandomInputTest {
     }
 
     private final List<EncodedEntry> trueLog = new ArrayList<>();
-    private final long[] loggedFrontiers = new long[STREAM_COUNT];
     private final List<CheckedReader> readers = new ArrayList<>();
     private SplittableRandom random;
     private InputCluster cluster;
     private boolean hasStreamColumn;
+    private int streamCount = 4;
+    private long endTime = 300;
+    private long[] loggedFrontiers;
+
+    /** The distance between the rows of a stream, and the unit of the lengths of segments and reads. */
+    private long timeUnit = 1;
 
     static LongStream listSeeds() {
         return LongStream.range(0, Long.getLong("input.seeds", 24));
@@ -115,6 +122,21 @@ class RandomInputTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void committedAndVouchedReadsReturnTheTrueRows(long seed) {
+        runSeed(seed);
+    }
+
+    /** The members round these boundaries to their grid. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void readsOfStreamsWithBoundariesOfTheirOwnReturnTheTrueRows(long seed) {
+        streamCount = MANY_STREAM_COUNT;
+        timeUnit = 23 * MILLISECOND;
+        endTime = 60 * timeUnit;
+        runSeed(seed);
+    }
+
+    private void runSeed(long seed) {
+        loggedFrontiers = new long[streamCount];
         random = new SplittableRandom(seed);
         hasStreamColumn = seed % 4 != 0;
         Capacities capacities = new Capacities(
@@ -122,22 +144,27 @@ class RandomInputTest {
         cluster = new InputCluster(
                 seed,
                 capacities,
-                List.of("home", "home", "home", random.nextBoolean() ? "home" : "other"),
+                Stream.concat(
+                                Collections.nCopies(streamCount - 1, "home").stream(),
+                                Stream.of(random.nextBoolean() ? "home" : "other"))
+                        .toList(),
                 hasStreamColumn);
 
-        while (Arrays.stream(loggedFrontiers).anyMatch(frontier -> frontier < END_TIME)) {
-            runRandomAction();
+        while (Arrays.stream(loggedFrontiers).anyMatch(frontier -> frontier < endTime)) {
+            for (int count = streamCount / 4; count > 0; count--) {
+                runRandomAction();
+            }
             runReaders();
         }
         cluster.world.getNetwork().heal();
         cluster.members.forEach(member -> replicateLog(member, trueLog.size()));
         cluster.members.forEach(InputCluster.Member::commitLog);
         readers.add(new CheckedReader());
-        for (int round = 0; round < 5000 && readers.stream().anyMatch(reader -> reader.cursor < END_TIME); round++) {
+        for (int round = 0; round < 5000 && readers.stream().anyMatch(reader -> reader.cursor < endTime); round++) {
             runReaders();
         }
 
-        assertThat(readers).allMatch(reader -> reader.cursor == END_TIME);
+        assertThat(readers).allMatch(reader -> reader.cursor == endTime);
         readers.forEach(CheckedReader::checkVouchedReads);
     }
 
@@ -155,11 +182,14 @@ class RandomInputTest {
         if (percentile < 30) {
             extendTrueLog();
         } else if (percentile < 60) {
-            long from = Math.max(0, loggedFrontiers[0] + random.nextInt(-10, 10));
+            long from = Math.max(0, loggedFrontiers[0] + drawDuration(-10, 10));
             StreamSpan span = new StreamSpan(
-                    drawStreams(random.nextInt(STREAM_COUNT), _ -> true), from, from + random.nextInt(1, 15));
+                    drawStreams(random.nextInt(streamCount), _ -> true), from, from + drawDuration(1, 15));
             member.offerSegment(createSegment(
-                    span.streams(), span.from(), span.to(), createRows(span, random.nextInt(15) == 0 ? 1 : 0)));
+                    span.streams(),
+                    span.from(),
+                    span.to(),
+                    createRows(span, random.nextInt(15 * streamCount / 4) == 0 ? 1 : 0)));
         } else if (percentile < 80) {
             replicateLog(member, random.nextInt(20));
         } else if (percentile < 94) {
@@ -178,15 +208,18 @@ class RandomInputTest {
     }
 
     private void extendTrueLog() {
-        int stream = IntStream.range(0, STREAM_COUNT)
+        int stream = IntStream.range(0, streamCount)
                 .boxed()
                 .min(Comparator.comparingLong(index -> loggedFrontiers[index]))
                 .orElseThrow();
         long from = loggedFrontiers[stream];
+        if (from == endTime) {
+            return;
+        }
         StreamSpan span = new StreamSpan(
-                drawStreams(stream, index -> loggedFrontiers[index] == from),
+                drawStreams(stream, index -> timeUnit == 1 && loggedFrontiers[index] == from),
                 from,
-                Math.min(END_TIME, from + random.nextInt(1, 10)));
+                Math.min(endTime, from + drawDuration(1, 10)));
         trueLog.add(createSegment(span.streams(), from, span.to(), createRows(span, 0)));
         span.streams().stream().forEach(index -> loggedFrontiers[index] = span.to());
     }
@@ -206,18 +239,23 @@ class RandomInputTest {
     }
 
     private StreamSet drawStreams(int requiredStream, IntPredicate isEligible) {
-        return createSet(IntStream.range(0, STREAM_COUNT)
+        return createSet(IntStream.range(0, streamCount)
                 .filter(index ->
                         index == requiredStream || (hasStreamColumn && isEligible.test(index) && random.nextInt(4) > 0))
                 .toArray());
     }
 
-    /** Returns one row per stream and instant. A {@code valueOffset} of 0 gives the true rows. */
-    private static List<Row> createRows(StreamSpan span, long valueOffset) {
+    private long drawDuration(int minUnitCount, int maxUnitCount) {
+        return random.nextInt(minUnitCount, maxUnitCount) * timeUnit + (timeUnit > 1 ? random.nextLong(timeUnit) : 0);
+    }
+
+    /** Returns one row per stream and time unit. A {@code valueOffset} of 0 gives the true rows. */
+    private List<Row> createRows(StreamSpan span, long valueOffset) {
         return span.streams().stream()
                 .boxed()
-                .flatMap(stream -> LongStream.range(span.from(), span.to())
-                        .mapToObj(time -> new Row(time, stream, (7 * time + stream) % 13 + valueOffset)))
+                .flatMap(stream -> LongStream.range(
+                                Math.ceilDiv(span.from(), timeUnit), Math.ceilDiv(span.to(), timeUnit))
+                        .mapToObj(index -> new Row(index * timeUnit, stream, (7 * index + stream) % 13 + valueOffset)))
                 .toList();
     }
 }

@@ -14,7 +14,6 @@ import org.australis.dataflow.input.InputCluster.Row;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.StreamGroup;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each stream ends its segments at its own phase of the second, so no two share a span or a frontier. */
 class UnalignedStreamsTest {
@@ -29,7 +28,6 @@ class UnalignedStreamsTest {
 
     /** A member reports its progress ten times a second. */
     @Test
-    @ExpectedToFail(value = "N2100", withExceptions = AssertionError.class)
     void progressOfTensOfThousandsOfStreamsTakesLinearMemory() {
         int streamCount = 20_000;
         List<TableEntry.Stream> streams = IntStream.range(0, streamCount)

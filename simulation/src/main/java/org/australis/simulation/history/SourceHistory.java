@@ -108,7 +108,7 @@ public final class SourceHistory {
     public void sendFutureSegment(int tick, boolean extendsBoundary) {
         CompletableFuture<Void> result = Objects.requireNonNull(senders.get(InputData.EVENTS))
                 .send(
-                        InputData.listStreams(InputData.EVENTS, site),
+                        input.listStreams(InputData.EVENTS, site),
                         extendsBoundary ? boundary : InputData.getTickStart(tick),
                         InputData.getTickStart(tick + 1),
                         input.generateRows(InputData.EVENTS, site, tick));
@@ -257,11 +257,7 @@ public final class SourceHistory {
         if (sender != null) {
             Futures.addCallbacks(
                     Futures.recoverError(
-                            sender.send(
-                                    InputData.listStreams(segment.table(), site),
-                                    segment.from(),
-                                    segment.to(),
-                                    segment.rows()),
+                            transmitSegment(sender, segment),
                             AustralisException.Code.TRIMMED,
                             _ -> checkTrimmedOutcome(segment)),
                     _ -> {
@@ -277,6 +273,28 @@ public final class SourceHistory {
                         }
                     });
         }
+    }
+
+    private CompletableFuture<Void> transmitSegment(SourceSender sender, Segment segment) {
+        List<String> streams = input.listStreams(segment.table(), site);
+        if (!input.hasIndependentBoundaries() || !segment.table().equals(InputData.EVENTS)) {
+            return sender.send(streams, segment.from(), segment.to(), segment.rows());
+        }
+        List<CompletableFuture<Void>> results = new ArrayList<>();
+        for (String name : streams) {
+            int stream = Integer.parseInt(name);
+            long offset = input.getBoundaryOffset(stream);
+            results.add(sender.send(
+                    List.of(name),
+                    Timestamps.add(segment.from(), offset),
+                    Timestamps.add(segment.to(), offset),
+                    InputData.selectStreamRows(segment.rows(), stream)));
+        }
+        return Futures.collectAll(results).thenAccept(_ -> {});
+    }
+
+    public List<String> listEventStreams() {
+        return input.listStreams(InputData.EVENTS, site);
     }
 
     /** TRIMMED is a refusal unless the segment begins before the retention. Resends are identical, so it is then committed. */

@@ -22,6 +22,7 @@ import org.australis.simulation.history.SubscriberHistory;
 import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each tentative version is exactly the result over all input but the spans of sites that its label names, and the added sites that it
@@ -30,6 +31,9 @@ import org.australis.simulation.workload.Row;
  */
 final class ExactLabels implements Invariant {
     private record TableSite(String table, String site) {}
+
+    /** {@code stream} is null for all streams of a site. */
+    private record Absence(@Nullable String stream, Span span) {}
 
     @Override
     public void check(History history, Reporter reporter) {
@@ -42,7 +46,7 @@ final class ExactLabels implements Invariant {
     }
 
     private static Optional<String> findInexactVersion(History history, SubscriberHistory subscriber) {
-        Map<Map<TableSite, List<Span>>, NavigableMap<Long, List<Row>>> resultsByLabel = new HashMap<>();
+        Map<Map<TableSite, List<Absence>>, NavigableMap<Long, List<Row>>> resultsByLabel = new HashMap<>();
         boolean isMonotonic = subscriber.getQuery().template().getShape() == QueryTemplate.Shape.MONOTONIC
                 || subscriber.getQuery().template() == QueryTemplate.SEMI_JOIN;
         AbsentFragments fragments = new AbsentFragments(history, subscriber);
@@ -79,9 +83,9 @@ final class ExactLabels implements Invariant {
     }
 
     /** Returns the absent spans of the label, and those with each suffix of its unknown sites wholly absent. */
-    private static List<Map<TableSite, List<Span>>> listPossibleAbsences(
+    private static List<Map<TableSite, List<Absence>>> listPossibleAbsences(
             History history, SubscriberHistory subscriber, TentativeVersion version) {
-        List<Map<TableSite, List<Span>>> candidates = new ArrayList<>();
+        List<Map<TableSite, List<Absence>>> candidates = new ArrayList<>();
         candidates.add(collectAbsentSpans(history, subscriber, version));
         List<TableSite> unknownSites = version.absentInput().stream()
                 .flatMap(entry -> version.listUnknownSites(history, subscriber, entry).stream()
@@ -89,19 +93,19 @@ final class ExactLabels implements Invariant {
                 .distinct()
                 .toList();
         for (TableSite site : unknownSites.reversed()) {
-            Map<TableSite, List<Span>> absences = new HashMap<>(candidates.getLast());
-            absences.put(site, List.of(new Span(Timestamps.BEGINNING, Timestamps.END)));
+            Map<TableSite, List<Absence>> absences = new HashMap<>(candidates.getLast());
+            absences.put(site, List.of(new Absence(null, new Span(Timestamps.BEGINNING, Timestamps.END))));
             candidates.add(absences);
         }
         return candidates;
     }
 
     /** Only the spans of sites that the version also names to its users count. */
-    private static Map<TableSite, List<Span>> collectAbsentSpans(
+    private static Map<TableSite, List<Absence>> collectAbsentSpans(
             History history, SubscriberHistory subscriber, TentativeVersion version) {
         CatalogSnapshot catalog = history.samples().lastEntry().getValue().catalog();
         QueryPlan plan = history.findPlan(subscriber).orElseThrow();
-        Map<TableSite, List<Span>> spansBySite = new HashMap<>();
+        Map<TableSite, List<Absence>> spansBySite = new HashMap<>();
         for (MissingInput entry : version.absentInput()) {
             entry.sites().forEach(site -> spansBySite.put(new TableSite(entry.table(), site), new ArrayList<>()));
         }
@@ -109,11 +113,12 @@ final class ExactLabels implements Invariant {
             String table = plan.scans().get(span.scan()).table();
             List<TableEntry.Stream> streams =
                     Objects.requireNonNull(catalog.find(TableEntry.KIND, table)).streams();
-            span.decodeStreams().stream()
-                    .mapToObj(index -> spansBySite.get(
-                            new TableSite(table, streams.get(index).getSiteOrName())))
-                    .filter(Objects::nonNull)
-                    .forEach(spans -> spans.add(new Span(span.from(), span.to())));
+            span.decodeStreams().stream().mapToObj(streams::get).forEach(stream -> {
+                List<Absence> absences = spansBySite.get(new TableSite(table, stream.getSiteOrName()));
+                if (absences != null) {
+                    absences.add(new Absence(stream.name(), new Span(span.from(), span.to())));
+                }
+            });
         }
         // The head knows only the name and the start of a site that is being added.
         for (MissingInput entry : version.absentInput()) {
@@ -124,19 +129,24 @@ final class ExactLabels implements Invariant {
                     .forEach(site -> spansBySite.replace(
                             new TableSite(entry.table(), site),
                             List.of(),
-                            List.of(new Span(entry.since(), Timestamps.END))));
+                            List.of(new Absence(null, new Span(entry.since(), Timestamps.END)))));
         }
         return spansBySite;
     }
 
     private static NavigableMap<Long, List<Row>> computeResult(
-            History history, SubscriberHistory subscriber, Map<TableSite, List<Span>> absentSpans) {
+            History history, SubscriberHistory subscriber, Map<TableSite, List<Absence>> absentSpans) {
         return history
                 .reference()
                 .computeResultWithoutSpans(
                         subscriber.getQuery().template(),
                         subscriber.getQueryStart(),
-                        (table, site) -> absentSpans.getOrDefault(new TableSite(table, site.toString()), List.of()))
+                        (table, site, stream) ->
+                                absentSpans.getOrDefault(new TableSite(table, String.valueOf(site)), List.of()).stream()
+                                        .filter(absence -> absence.stream() == null
+                                                || absence.stream().equals(String.valueOf(stream)))
+                                        .map(Absence::span)
+                                        .toList())
                 .stream()
                 .collect(Collectors.groupingBy(Row::time, TreeMap::new, Collectors.toList()));
     }

@@ -19,6 +19,7 @@ import org.australis.core.value.Durations;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.history.History;
 import org.australis.simulation.invariant.Correction;
+import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedWorld;
@@ -39,6 +40,7 @@ public final class RandomSimulation implements SeededSimulation {
     private final List<String> script = new ArrayList<>();
     private boolean hasLatentDamage;
     private boolean drawsBackups;
+    private boolean hasIndependentBoundaries;
 
     /**
      * Creates a simulation that draws from {@code faultKinds}. With none, it runs without faults.
@@ -61,6 +63,12 @@ public final class RandomSimulation implements SeededSimulation {
     /** Adds a {@link BackupEpisode} to each episode of faults. */
     public RandomSimulation enableBackups() {
         drawsBackups = true;
+        return this;
+    }
+
+    /** See {@link InputData#hasIndependentBoundaries}. */
+    public RandomSimulation enableIndependentBoundaries() {
+        hasIndependentBoundaries = true;
         return this;
     }
 
@@ -101,6 +109,7 @@ public final class RandomSimulation implements SeededSimulation {
             Simulation simulation = new Simulation(
                     world,
                     topology,
+                    new InputData(world.getSeed(), hasIndependentBoundaries),
                     queries,
                     topology.getSiteCount() - lateSiteCount,
                     retentionNanos,
@@ -136,7 +145,8 @@ public final class RandomSimulation implements SeededSimulation {
 
     private String formatCommand() {
         String command = "australis soak " + world.getSeed() + " 1" + (drawsCapacities ? "" : " --default-capacities")
-                + (drawsChains ? " --chains" : "") + (drawsBackups ? " --backups" : "");
+                + (drawsChains ? " --chains" : "") + (drawsBackups ? " --backups" : "")
+                + (hasIndependentBoundaries ? " --independent-boundaries" : "");
         return faultKinds.equals(FaultKind.ALL)
                 ? command
                 : command + " --faults "

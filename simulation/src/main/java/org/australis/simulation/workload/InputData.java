@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.ColumnBuilder;
@@ -20,8 +21,11 @@ import org.australis.testkit.SimulatedWorld;
  *
  * <p>Within one cell and any 500 ms, each event has a different bit set in {@code row_mask}. The sum of that column
  * therefore identifies exactly which events an aggregate has counted.
+ *
+ * @param hasIndependentBoundaries whether each stream of {@code events} ends its segments at a phase of its own. A site then has further streams
+ *     without rows, so that its region's members round the boundaries. The rows of a tick are still sent at its end.
  */
-public record InputData(long seed) {
+public record InputData(long seed, boolean hasIndependentBoundaries) {
     public static final long TICK_NANOS = 100 * Timestamps.MILLISECOND;
     public static final String EVENTS = "events";
     public static final String NOTICES = "notices";
@@ -39,12 +43,21 @@ public record InputData(long seed) {
             """;
 
     static final int MAX_SITE_COUNT = 12;
+
+    /** Of each table that has streams. */
+    static final int STREAM_COLUMN = 1;
+
     static final SqlCatalog CATALOG = MemoryCatalog.fromStatements(StatementParser.parseScript(SCHEMA_SQL));
 
     private static final int CELL_COUNT = 6;
+    private static final int EMPTY_STREAM_COUNT = 18;
     private static final int TICKS_PER_MASK = 5;
     /** Their sum depends on the order of addition unless it is exact. */
     private static final double[] EXTREME_AMOUNTS = {1e16, -1e16, 0.0, -0.0, 1e-9};
+
+    public InputData(long seed) {
+        this(seed, false);
+    }
 
     /** Returns {@link #SCHEMA_SQL} with a retention on its unversioned tables, unless that is {@code Timestamps.END}. */
     public static String formatSchema(long retentionNanos) {
@@ -67,8 +80,38 @@ public record InputData(long seed) {
         return site == 0 ? List.of(EVENTS, NOTICES, VERSIONS) : List.of(EVENTS);
     }
 
-    public static List<String> listStreams(String table, int site) {
-        return table.equals(EVENTS) ? List.of(String.valueOf(2 * site), String.valueOf(2 * site + 1)) : List.of("0");
+    public List<String> listStreams(String table, int site) {
+        if (!table.equals(EVENTS)) {
+            return List.of("0");
+        }
+        int firstEmptyStream = 2 * MAX_SITE_COUNT + site * EMPTY_STREAM_COUNT;
+        return IntStream.concat(
+                        IntStream.of(2 * site, 2 * site + 1),
+                        IntStream.range(
+                                firstEmptyStream,
+                                firstEmptyStream + (hasIndependentBoundaries ? EMPTY_STREAM_COUNT : 0)))
+                .mapToObj(String::valueOf)
+                .toList();
+    }
+
+    /**
+     * Returns by how much the independent boundaries of a stream of {@code events} follow the ends of ticks. It is negative for the first stream
+     * of a site, which has the rows up to that boundary. The second stream has the others, and its boundaries precede them.
+     */
+    public long getBoundaryOffset(int stream) {
+        long maxPhase = stream < 2 * MAX_SITE_COUNT && stream % 2 == 1
+                ? getBoundaryOffset(stream - 1) + TICK_NANOS
+                : TICK_NANOS - Timestamps.MICROSECOND;
+        long phase = (1 + new SplittableRandom(31 * seed + stream).nextLong(maxPhase / Timestamps.MICROSECOND))
+                * Timestamps.MICROSECOND;
+        return stream < 2 * MAX_SITE_COUNT && stream % 2 == 0 ? phase - TICK_NANOS : phase;
+    }
+
+    public static Batch selectStreamRows(Batch rows, int stream) {
+        int[] indexes = IntStream.range(0, rows.rowCount())
+                .filter(row -> rows.getInts(STREAM_COLUMN)[row] == stream)
+                .toArray();
+        return indexes.length == 0 ? Batch.EMPTY : rows.gather(indexes, indexes.length);
     }
 
     public static Batch createLabels() {
@@ -93,7 +136,7 @@ public record InputData(long seed) {
             long time = getTickStart(tick) + drawOffset(random);
             int column = 0;
             builder.getColumn(column++).appendLong(time);
-            builder.getColumn(column++).appendInt(events ? 2 * site + random.nextInt(2) : 0);
+            builder.getColumn(column++).appendInt(events ? drawStream(site, time - getTickStart(tick), random) : 0);
             if (events) {
                 builder.getColumn(column++).appendInt(site);
             }
@@ -106,6 +149,13 @@ public record InputData(long seed) {
             builder.endRow(time);
         }
         return builder.rowCount() == 0 ? Batch.EMPTY : builder.buildWithTimeColumn(0);
+    }
+
+    private int drawStream(int site, long offset, RandomGenerator random) {
+        if (hasIndependentBoundaries) {
+            return offset < getBoundaryOffset(2 * site) + TICK_NANOS ? 2 * site : 2 * site + 1;
+        }
+        return 2 * site + random.nextInt(2);
     }
 
     /** Favors the first and last microsecond of a tick, which are edges of segments and windows. */

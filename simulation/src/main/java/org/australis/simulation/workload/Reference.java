@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,15 +80,20 @@ public final class Reference {
                 template, start, table -> selectBatches(table, segment -> filter.test(table, segment.site())));
     }
 
-    /** Returns the result without the rows in the spans that {@code absentSpans} returns for their table and site. */
-    public List<Row> computeResultWithoutSpans(
-            QueryTemplate template, long start, BiFunction<String, Integer, List<Span>> absentSpans) {
+    /** Returns some spans of a stream. */
+    public interface SpanFinder {
+        List<Span> findSpans(String table, int site, int stream);
+    }
+
+    /** Returns the result without the rows in the spans that {@code absentSpans} returns for their table, site and stream. */
+    public List<Row> computeResultWithoutSpans(QueryTemplate template, long start, SpanFinder absentSpans) {
         return computeResultOverBatches(
                 template,
                 start,
                 table -> segments.stream()
                         .filter(segment -> segment.table().equals(table))
-                        .map(segment -> removeSpans(segment.rows(), absentSpans.apply(table, segment.site())))
+                        .map(segment -> removeSpans(
+                                segment.rows(), stream -> absentSpans.findSpans(table, segment.site(), stream)))
                         .toList());
     }
 
@@ -145,9 +150,9 @@ public final class Reference {
         return QueryPlanner.plan(SqlText.of(select), InputData.CATALOG, PlannerOptions.DEFAULT);
     }
 
-    private static Batch removeSpans(Batch rows, List<Span> spans) {
+    private static Batch removeSpans(Batch rows, IntFunction<List<Span>> spansByStream) {
         int[] kept = IntStream.range(0, rows.rowCount())
-                .filter(row -> spans.stream()
+                .filter(row -> spansByStream.apply(rows.getInts(InputData.STREAM_COLUMN)[row]).stream()
                         .noneMatch(span -> span.from() <= rows.times()[row] && rows.times()[row] < span.to()))
                 .toArray();
         return kept.length == rows.rowCount() ? rows : rows.gather(kept, kept.length);

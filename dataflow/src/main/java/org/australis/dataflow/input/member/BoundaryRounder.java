@@ -151,7 +151,7 @@ final class BoundaryRounder {
             LiveArrival firstCell = previousTail.joinArrival(
                     arrival, new StreamSpan(span.streams(), previousTail.span().from(), Math.min(cellEnd, span.to())));
             if (span.to() < cellEnd) {
-                return firstCell;
+                return withArrivalNanos(firstCell, previousTail.arrivalNanos());
             }
             publisher.accept(firstCell);
             rest = withTimes(arrival, cellEnd, span.to());

@@ -26,6 +26,9 @@ final class PartitionPublisher implements PartitionView.Observer {
     /** A commit that is further behind the last live arrival is backlog, and waits for a tick. */
     private static final int MAX_LIVE_LAG_CELL_COUNT = 10;
 
+    /** A longer deadline counts as this one, which bounds the wait of stable output for the last cell of a stream that stops. */
+    private static final long MAX_DEADLINE_NANOS = 15 * Timestamps.SECOND;
+
     private final Clock clock;
     private final Scheduler scheduler;
     private final long intervalNanos;
@@ -95,10 +98,7 @@ final class PartitionPublisher implements PartitionView.Observer {
     }
 
     private long findMinDeadlineNanos() {
-        return subscriptions.stream()
-                .mapToLong(Subscription::getDeadlineNanos)
-                .min()
-                .orElse(0);
+        return subscriptions.stream().mapToLong(Subscription::getDeadlineNanos).reduce(MAX_DEADLINE_NANOS, Math::min);
     }
 
     /** Call it twice per heartbeat interval. */

@@ -34,7 +34,7 @@ final class ProgressReader {
         }
     }
 
-    /** A stream at the last call. {@code changeNanos} is when its committed or its live frontier last differed from the call before. */
+    /** A stream at the last call. {@code changeNanos} is when its committed or its live frontier last entered another cell. */
     private record Observation(long committedFrontier, long liveFrontier, long changeNanos, long reportedFrontier) {}
 
     private static final Observation NO_OBSERVATION =
@@ -55,7 +55,7 @@ final class ProgressReader {
      * Returns the state of every stream.
      *
      * @param nowNanos see {@link BoundaryRounder#publishSpans}
-     * @param idleTimeoutNanos a stream is idle once its frontiers have been unchanged for this long
+     * @param idleTimeoutNanos a stream is idle once its frontiers have stayed in their cells for this long
      */
     InputMessage.Progress readProgress(long nowNanos, long idleTimeoutNanos) {
         List<? extends PartitionView.StreamView> streams = view.getStreams();
@@ -110,8 +110,8 @@ final class ProgressReader {
     private long findChangeNanos(int index, long nowNanos) {
         PartitionView.StreamView stream = view.getStreams().get(index);
         Observation last = observations.get(index);
-        return stream.getCommittedFrontier() == last.committedFrontier()
-                        && stream.getLiveFrontier() == last.liveFrontier()
+        return grid.roundDown(stream.getCommittedFrontier()) == grid.roundDown(last.committedFrontier())
+                        && grid.roundDown(stream.getLiveFrontier()) == grid.roundDown(last.liveFrontier())
                 ? last.changeNanos()
                 : nowNanos;
     }
