@@ -41,6 +41,7 @@ import org.australis.ingest.LocalPartitions;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.transport.Endpoint;
+import org.australis.transport.file.FileTransfer;
 import org.australis.transport.session.Service;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +68,7 @@ public final class FragmentHost {
     private final FailureRecorder failures;
     private final FrontierCommitter frontiers;
     private final ReplicaServices replicaServices;
+    private final FileTransfer fileTransfer;
     private final Map<Long, DeployedQuery> queries = new TreeMap<>();
     private final Set<FragmentId> assignedFragments = new LinkedHashSet<>();
     private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
@@ -86,6 +88,7 @@ public final class FragmentHost {
         this.catalog = catalog;
         readerLeases = new ReaderLeases(endpoint.environment().clock());
         frontiers = new FrontierCommitter(endpoint.environment());
+        fileTransfer = new FileTransfer(endpoint);
         failures = new FailureRecorder(endpoint.name(), catalog);
         resources = new StepResources(endpoint.environment());
         guard = new MemoryGuard(endpoint.environment(), replicas.values(), resources.memory());
@@ -116,6 +119,7 @@ public final class FragmentHost {
                                 scheduler,
                                 replicaServices.stateCopies(),
                                 endpoint.capacities().blockBytes()));
+        fileTransfer.start();
         inputServer.start();
         replay.start();
         Futures.addCallbacks(
@@ -171,6 +175,10 @@ public final class FragmentHost {
 
     public InputStatistics getInputStatistics() {
         return input.getStatistics();
+    }
+
+    public FileTransfer getFileTransfer() {
+        return fileTransfer;
     }
 
     public WorkMeter getWorkMeter() {

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.io.Capacities;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -339,6 +340,13 @@ final class OperatorPipeline implements Pipeline {
         boolean exceedsQuota = stateBytes + pendingOutputBytes > Math.max(graph.memoryQuotaBytes(), initialStateBytes);
         if (isStepRepeatable && (exceedsQuota || pendingOutputBytes > chunkBytes)) {
             throw new StepOverflow();
+        }
+        if (pendingOutputBytes > Capacities.MAX_SEGMENT_BYTES) {
+            pendingOutput.clear();
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "the output of one step after boundary " + Timestamps.format(lastBoundary)
+                            + " exceeds the limit of " + Capacities.MAX_SEGMENT_BYTES + " bytes");
         }
         if (exceedsQuota) {
             pendingOutput.clear();

@@ -138,6 +138,11 @@ final class BufferedFile implements Storage.File {
         dirty = true;
     }
 
+    /** Blocks until the file has its path on disk. */
+    void awaitPath() {
+        queue.awaitOffset(Math.max(pathOffset, openOffset));
+    }
+
     /** See {@link Storage#prefetch} and {@link Storage#prefetchUncached}. */
     void prefetch(long position, int length, boolean isUncached, Runnable callback) {
         int byteCount = Math.clamp(size - position, 0, length);

@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.australis.core.AustralisException;
+import org.australis.core.io.BlobStorage;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Storage;
 import org.australis.core.io.SyncProgress;
@@ -43,6 +44,7 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
     private final FileStorage fileStorage;
     private final BufferedFile.Context context;
     private final ExecutorService evictionPool;
+    private final LocalBlobStorage blobs;
 
     /** Lists the existing files. {@code diskDecorator} lets a test delay or fail the writer's calls. */
     WriteBehindStorage(
@@ -65,6 +67,7 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
                 clock,
                 new SyncProgress(clock::monotonicNanos),
                 new byte[WriteBuffer.PAGE_BYTES]);
+        blobs = new LocalBlobStorage(context, tree, this::normalizePath, name, loop.failureHandler());
         tree.scan(context.root(), (path, size) -> new BufferedFile(context, path, size));
         queue.start(context.disk()::getUsableBytes);
     }
@@ -196,6 +199,11 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
     @Override
     public long getUsableBytes() {
         return queue.getUsableBytes();
+    }
+
+    @Override
+    public BlobStorage getBlobStorage() {
+        return blobs;
     }
 
     /** Captures the existing files at {@code paths} now. The result fails with INTERNAL if they cannot be linked. */

@@ -23,6 +23,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.australis.core.io.BlobStorage;
 import org.australis.core.io.Storage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +59,38 @@ class WriteBehindStorageTest {
     void closeStorage() {
         disk.resume();
         storage.close();
+    }
+
+    @Test
+    void blobGetsAPathAgainAfterItsDeletionAndSurvivesARestart() throws Exception {
+        byte[] content = new byte[MEBIBYTE];
+        new Random(1).nextBytes(content);
+        BlobStorage.BlobWriter writer = storage.getBlobStorage().createBlob();
+        writer.append(content, content.length);
+        BlobStorage.Blob blob = writer.finish();
+        blob.sync();
+        for (String path : List.of("d/a", "d/b", "d/b")) {
+            storage.delete("d/a");
+            storage.getBlobStorage().linkBlob(blob, path, () -> {});
+            tasks.take().run();
+        }
+        storage.getBlobStorage().linkBlob(blob, "d/c", () -> {});
+        blob.close();
+        assertThatThrownBy(() -> storage.getBlobStorage().linkBlob(blob, "d/d", () -> {}))
+                .hasMessageContaining("is closed");
+        storage.getBlobStorage().createBlob().append(content, 1);
+        storage.close();
+        storage = openStorage();
+
+        assertThat(storage.list("")).containsExactly("d");
+        assertThat(storage.list("d")).containsExactly("b", "c");
+        BlobStorage.Blob reopened = storage.getBlobStorage().openBlob("d/c");
+        storage.delete("d");
+        storage.awaitWrites(() -> {});
+        byte[] actual = new byte[MEBIBYTE];
+        reopened.read(0, actual, actual.length);
+        assertThat(actual).isEqualTo(content);
+        assertThat(failure).isNotDone();
     }
 
     @ParameterizedTest

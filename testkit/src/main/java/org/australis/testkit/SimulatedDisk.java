@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.australis.core.io.BlobStorage;
 import org.australis.core.io.Storage;
 import org.australis.core.io.SyncProgress;
 import org.australis.core.time.Timestamps;
@@ -255,7 +256,15 @@ public final class SimulatedDisk {
         return Math.max(0, capacityBytes - getUsedBytes());
     }
 
-    private final class MountedStorage implements Storage {
+    private void requireSpace(String path, int length) {
+        // Summing the file sizes is slow, so an unlimited disk skips it.
+        if (isLimited() && length > getUsableBytes()) {
+            appendRefused = true;
+            throw new UncheckedIOException(new IOException(path + ": No space left on device"));
+        }
+    }
+
+    private final class MountedStorage implements Storage, BlobStorage {
         private final SimulatedScheduler scheduler;
         private final Runnable crashAction;
         private final SyncProgress syncProgress = new SyncProgress(events::getTime);
@@ -366,6 +375,37 @@ public final class SimulatedDisk {
             return SimulatedDisk.this.getUsableBytes();
         }
 
+        @Override
+        public BlobStorage getBlobStorage() {
+            return this;
+        }
+
+        @Override
+        public BlobWriter createBlob() {
+            return new SimulatedBlob(new FileContent(), length -> requireSpace("a blob", length), this::recordBlobRead);
+        }
+
+        @Override
+        public Blob openBlob(String path) {
+            FileContent content = files.get(path);
+            if (content == null) {
+                throw new UncheckedIOException(new IOException("cannot open " + path + ": no such file"));
+            }
+            return new SimulatedBlob(content, _ -> {}, this::recordBlobRead).finish();
+        }
+
+        @Override
+        public void linkBlob(Blob blob, String path, Runnable callback) {
+            FileContent content = ((SimulatedBlob) blob).requireOpen();
+            files.put(path, content);
+            submit(callback, () -> durableFiles.put(path, content));
+        }
+
+        private void recordBlobRead(int byteCount) {
+            chargeCall(byteCount);
+            readByteCount += byteCount;
+        }
+
         void chargeCall(int byteCount) {
             scheduler.chargeWork(WorkKind.FILE_CALL, 1);
             scheduler.chargeWork(WorkKind.FILE_BYTE, byteCount);
@@ -414,11 +454,7 @@ public final class SimulatedDisk {
 
         @Override
         public void append(byte[] bytes, int offset, int length) {
-            // Summing the file sizes is slow, so an unlimited disk skips it.
-            if (isLimited() && length > getUsableBytes()) {
-                appendRefused = true;
-                throw new UncheckedIOException(new IOException(path + ": No space left on device"));
-            }
+            requireSpace(path, length);
             storage.chargeCall(length);
             int previousSize = requireOpen().size();
             content.append(bytes, offset, length);

@@ -16,6 +16,9 @@ public record Capacities(
     public static final Capacities DEFAULT = new Capacities(
             16_384, 4 << 20, 64 << 10, 32 << 20, 96 << 20, Runtime.getRuntime().maxMemory());
 
+    /** The most rows of one timestamp, whatever the heap. Each column of a batch is one array, and its encoding has an int length. */
+    public static final long MAX_SEGMENT_BYTES = 512L << 20;
+
     /** The classes, connections and compiled queries of a node, which no quota counts. */
     private static final long NODE_OBJECT_BYTES = 20 << 20;
 
@@ -38,8 +41,13 @@ public record Capacities(
         return 4 * blockBytes;
     }
 
-    /** Returns the memory quota of one fragment. Encoding its checkpoint or output makes several copies, each one array. */
+    /** Returns the memory quota of one fragment. Encoding its checkpoint or output makes several copies. */
     public long getFragmentQuotaBytes() {
-        return Math.min(512L << 20, heapBytes / 8);
+        return heapBytes / 8;
+    }
+
+    /** Returns the part of that quota that the rows of one timestamp may take. */
+    public long getSegmentQuotaBytes() {
+        return Math.min(MAX_SEGMENT_BYTES, getFragmentQuotaBytes());
     }
 }

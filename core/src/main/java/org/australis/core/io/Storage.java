@@ -115,4 +115,9 @@ public interface Storage {
     }
 
     long getUsableBytes();
+
+    /** Only the storage of a node has blobs. */
+    default BlobStorage getBlobStorage() {
+        throw new UnsupportedOperationException(getClass().getSimpleName() + " has no blobs");
+    }
 }

@@ -39,7 +39,10 @@ public final class FileFormats {
     /** A snapshot of version 2 can have key tolerances, and a file of version 3 divided batches. */
     public static final FileFormat ALERT_STATE = new FileFormat("AALT", 4, 1);
 
+    public static final FileFormat IMMUTABLE_FILE = new FileFormat("AIMF", 1);
+
     private static final List<FileFormat> ALL = List.of(
+            IMMUTABLE_FILE,
             CATALOG_COPY,
             RAFT_LOG,
             INGEST_LOG,

@@ -8,11 +8,15 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.australis.core.AustralisException;
 import org.jspecify.annotations.Nullable;
 
 /** Appends values to a growable byte array. It avoids ByteBuffer, which is slow unless the optimizing compiler inlines it. */
 public final class WireWriter {
     private static final int DEFAULT_CAPACITY = 128;
+
+    /** A size is an int, which also has to hold the last buffer and the header of a record. */
+    private static final int MAX_SEALED_BYTES = 2000 << 20;
 
     /** The bytes before {@link #buffer}, or null if the writer is not chunked. */
     private @Nullable List<ChunkedBytes> sealedParts;
@@ -139,7 +143,7 @@ public final class WireWriter {
         } else {
             sealBuffer(sealedParts, DEFAULT_CAPACITY);
             sealedParts.add(bytes);
-            sealedSize = Math.addExact(sealedSize, bytes.getSize());
+            addSealedBytes(bytes.getSize());
         }
     }
 
@@ -188,8 +192,17 @@ public final class WireWriter {
     private void sealBuffer(List<ChunkedBytes> parts, int nextCapacity) {
         boolean isAlmostFull = size >= buffer.length - buffer.length / 16;
         parts.add(ChunkedBytes.wrapRange(isAlmostFull ? buffer : Arrays.copyOf(buffer, size), 0, size));
-        sealedSize = Math.addExact(sealedSize, size);
+        addSealedBytes(size);
         buffer = new byte[nextCapacity];
         size = 0;
+    }
+
+    private void addSealedBytes(int byteCount) {
+        if (byteCount > MAX_SEALED_BYTES - sealedSize) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "an encoded checkpoint or message exceeds the limit of " + MAX_SEALED_BYTES + " bytes");
+        }
+        sealedSize += byteCount;
     }
 }

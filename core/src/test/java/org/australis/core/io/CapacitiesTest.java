@@ -23,6 +23,13 @@ class CapacitiesTest {
         assertThat(createCapacities(heapMebibytes).reserveNodeObjects()).isEqualTo(createCapacities(heapMebibytes));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {4096, 16_384, 65_536})
+    void quotaOfAFragmentFollowsTheHeap(long heapMebibytes) {
+        assertThat(createCapacities(heapMebibytes).getFragmentQuotaBytes()).isEqualTo((heapMebibytes << 20) / 8);
+        assertThat(createCapacities(heapMebibytes).getSegmentQuotaBytes()).isEqualTo(512 << 20);
+    }
+
     private static Capacities createCapacities(long heapMebibytes) {
         return new Capacities(16_384, 4 << 20, 64 << 10, 32 << 20, 96 << 20, heapMebibytes << 20);
     }

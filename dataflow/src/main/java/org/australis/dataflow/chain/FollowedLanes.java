@@ -278,7 +278,7 @@ final class FollowedLanes {
     /** Adds the output of the remaining chunks to the rows of {@code step}. */
     private CompletableFuture<LaneEvent> continueStep(
             Lane lane, LaneEvent.Step step, List<LaneEvent.Rows> input, boolean isConfirmable) {
-        long quotaBytes = context.endpoint().capacities().getFragmentQuotaBytes();
+        long quotaBytes = context.endpoint().capacities().getSegmentQuotaBytes();
         if (step.estimateBytes() > quotaBytes) {
             return CompletableFuture.failedFuture(new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,

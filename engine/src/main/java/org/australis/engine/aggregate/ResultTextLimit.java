@@ -3,9 +3,9 @@ package org.australis.engine.aggregate;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Capacities;
 
-/** Bounds the text that all calls of an operator build before the memory quota sees it. It is never below that quota. */
+/** Bounds the text that all calls of an operator build before the memory quota sees it. It is never below the quota of one timestamp. */
 final class ResultTextLimit {
-    private static final long MAX_BYTES = Math.max(32 << 20, Capacities.DEFAULT.getFragmentQuotaBytes());
+    private static final long MAX_BYTES = Math.max(32 << 20, Capacities.DEFAULT.getSegmentQuotaBytes());
 
     private ResultTextLimit() {}
 

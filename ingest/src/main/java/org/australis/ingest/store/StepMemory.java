@@ -30,7 +30,7 @@ final class StepMemory {
     private final NavigableSet<Long> stepEnds = new ConcurrentSkipListSet<>();
 
     StepMemory(Capacities capacities) {
-        quotaBytes = Math.max(MIN_QUOTA_BYTES, capacities.getFragmentQuotaBytes());
+        quotaBytes = Math.max(MIN_QUOTA_BYTES, capacities.getSegmentQuotaBytes());
     }
 
     /** Returns the time by which a step that begins at {@code from} must end. */

@@ -23,7 +23,9 @@ public enum Service {
     /** The tentative lanes of a head or stage, for the stage that consumes them. */
     LANES,
     /** One SELECT that runs once. The node checks the role for each table that it reads. */
-    SELECT(Permission.READ);
+    SELECT(Permission.READ),
+    /** Ranges of immutable files. */
+    FILE_TRANSFER;
 
     private final Permission permission;
 

@@ -1,0 +1,1 @@
+package org.australis.transport.file;
