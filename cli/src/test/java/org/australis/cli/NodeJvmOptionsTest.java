@@ -26,6 +26,7 @@ class NodeJvmOptionsTest {
                 - {name: alone, region: east, host: 127.0.0.2}
                 - {name: first, region: west, host: 127.0.0.1, port: 7400}
                 - {name: second, region: west, host: 127.0.0.1, port: 7500}
+                - {name: declared, region: west, host: 127.0.0.3, heap_mib: 512, cores: 1, roles: query}
                 """);
         CommandResult.runCommand("init", "--inventory", inventory, "--cluster", directory.resolve("cluster"))
                 .assertSuccess();
@@ -46,6 +47,11 @@ class NodeJvmOptionsTest {
     @Test
     void heapOptionOfTheUserSizesBothGenerations() throws IOException, InterruptedException {
         assertThat(printOptions("first", "-Xmx256m")).contains("-Xms256m", "-Xmx256m", "-Xmn72m");
+    }
+
+    @Test
+    void declaredCapacitySelectsTheHeapAndTheCompiler() throws IOException, InterruptedException {
+        assertThat(printOptions("declared", "-Dunrelated=1")).contains("-Xmx512m", "-XX:TieredStopAtLevel=1");
     }
 
     private List<String> printOptions(String nodeName, String jvmOption) throws IOException, InterruptedException {

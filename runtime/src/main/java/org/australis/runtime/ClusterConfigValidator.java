@@ -3,6 +3,7 @@ package org.australis.runtime;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.australis.core.AustralisException;
@@ -61,6 +62,16 @@ final class ClusterConfigValidator {
         require(node.host() != null, "node '" + node.name() + "' has no 'host'");
         require(node.url() != null, "node '" + node.name() + "' has no 'url'");
         validatePort("'port' of node '" + node.name() + "'", node.port());
+        require(
+                node.heapMib() == null || node.heapMib() >= NodeJvmOptions.MIN_HEAP_MEBIBYTES,
+                "'heap_mib' of node '" + node.name() + "' is " + node.heapMib() + "; expected at least "
+                        + NodeJvmOptions.MIN_HEAP_MEBIBYTES);
+        require(
+                node.cores() == null || node.cores() >= 1,
+                "'cores' of node '" + node.name() + "' is " + node.cores() + "; expected at least 1");
+        require(
+                node.roles() == null || node.roles().stream().allMatch(Objects::nonNull),
+                "'roles' of node '" + node.name() + "' has an empty item");
     }
 
     private static void validateName(String description, @Nullable String name) {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.config.NodeRole;
 import org.australis.core.config.VoterSelector;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,10 @@ public record Inventory(
             String region,
             String host,
             @Nullable Integer port,
-            @Nullable Integer httpPort) {
+            @Nullable Integer httpPort,
+            @Nullable Integer heapMib,
+            @Nullable Integer cores,
+            @Nullable List<NodeRole> roles) {
         private ClusterConfig.Node createNode() {
             int binaryPort = Objects.requireNonNullElse(port, DEFAULT_PORT);
             String urlHost = host != null && host.contains(":") ? "[" + host + "]" : host;
@@ -32,7 +36,10 @@ public record Inventory(
                     region,
                     host,
                     binaryPort,
-                    "https://" + urlHost + ":" + Objects.requireNonNullElse(httpPort, binaryPort + 1));
+                    "https://" + urlHost + ":" + Objects.requireNonNullElse(httpPort, binaryPort + 1),
+                    heapMib,
+                    cores,
+                    roles);
         }
     }
 

@@ -13,15 +13,25 @@ import org.australis.core.config.ClusterConfig;
 public final class NodeJvmOptions {
     public static final int MIN_HEAP_MEBIBYTES = 64;
 
-    /** The options of any JVM for which short pauses and a quick start matter more than peak throughput. */
+    /** The options of any JVM for which short pauses and a quick start matter more than peak throughput, except for its collector. */
     public static final List<String> COMMON_OPTIONS = List.of(
-            "-XX:+UseSerialGC",
             "-XX:+UseCompactObjectHeaders",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:CICompilerCount=2",
             "-XX:+PerfDisableSharedMem",
             "-Dio.netty.leakDetection.level=disabled",
             "--enable-native-access=ALL-UNNAMED");
+
+    public static final String ZGC_OPTION = "-XX:+UseZGC";
+
+    /**
+     * From this size on, the Serial collector's pauses can exceed the timeout after which a peer counts as silent. See
+     * journal/placement-by-capacity.md.
+     */
+    private static final long MIN_ZGC_HEAP_MEBIBYTES = 2048;
+
+    /** ZGC's threads run beside the node's. */
+    private static final int MIN_ZGC_HOST_CORE_COUNT = 4;
 
     /**
      * The optimizing compiler takes over 20 CPU-seconds per node, during which the node runs slow profiled code. Where
@@ -38,45 +48,76 @@ public final class NodeJvmOptions {
 
     /**
      * Returns the options of a node of {@code config} on this machine. Its heap is as large as this JVM's if an option has set
-     * that. Otherwise the nodes with the same {@code host} share half of the memory equally.
+     * that, or else {@code heap_mib}. Otherwise the nodes with the same {@code host} share half of the memory equally.
      */
     public static List<String> listOptions(ClusterConfig config, String nodeName) {
-        String host = config.getNode(nodeName).host();
+        ClusterConfig.Node node = config.getNode(nodeName);
         int hostNodeCount = (int) config.nodes().stream()
-                .filter(node -> node.host().equalsIgnoreCase(host))
+                .filter(other -> other.host().equalsIgnoreCase(node.host()))
                 .count();
         boolean hasHeapOption = ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .anyMatch(HEAP_OPTION.asMatchPredicate());
         long heapMebibytes = hasHeapOption
                 ? readOwnHeapBytes() >> 20
-                : Math.max(MIN_HEAP_MEBIBYTES, (readMemoryBytes() >> 20) / 2 / hostNodeCount);
-        return listOptions(heapMebibytes, hostNodeCount);
+                : node.heapMib() != null
+                        ? node.heapMib()
+                        : Math.max(MIN_HEAP_MEBIBYTES, (readMemoryBytes() >> 20) / 2 / hostNodeCount);
+        return createOptions(
+                heapMebibytes,
+                Objects.requireNonNullElse(node.cores(), computeCoreShare(hostNodeCount)),
+                Runtime.getRuntime().availableProcessors());
     }
 
     /** Returns the options of one of the {@code hostNodeCount} nodes on this machine. */
     public static List<String> listOptions(long heapMebibytes, int hostNodeCount) {
+        return createOptions(
+                heapMebibytes,
+                computeCoreShare(hostNodeCount),
+                Runtime.getRuntime().availableProcessors());
+    }
+
+    /** Returns the cores of each of the {@code hostNodeCount} nodes on this machine, at least 1. */
+    public static int computeCoreShare(int hostNodeCount) {
+        return Math.max(1, Runtime.getRuntime().availableProcessors() / hostNodeCount);
+    }
+
+    static List<String> createOptions(long heapMebibytes, int nodeCoreCount, int hostCoreCount) {
         List<String> options = new ArrayList<>(COMMON_OPTIONS);
-        // A heap that grows on demand does so in full collections.
-        options.add("-Xms" + heapMebibytes + "m");
         options.add("-Xmx" + heapMebibytes + "m");
+        options.addAll(
+                heapMebibytes >= MIN_ZGC_HEAP_MEBIBYTES && hostCoreCount >= MIN_ZGC_HOST_CORE_COUNT
+                        ? listZgcOptions()
+                        : listSerialOptions(heapMebibytes));
         // The default equals the heap size, which the write queue alone may take.
         options.add("-XX:MaxDirectMemorySize=" + 2 * heapMebibytes + "m");
-        // -XX:+AlwaysPreTouch would delay a restart, and map the heaps of idle nodes.
-        options.add("-Daustralis.preTouchMebibytes=" + heapMebibytes);
-        // Open panes should die young, but every collection is a full one once live data exceeds the old generation.
-        options.add("-Xmn" + Math.min(MAX_YOUNG_MEBIBYTES, heapMebibytes * 9 / 32) + "m");
-        options.addAll(List.of("-XX:SurvivorRatio=3", "-XX:TargetSurvivorRatio=90"));
         // A busy disk must not extend a pause.
         options.add("-Xlog:async");
         options.add("-Dio.netty.allocator.type=pooled");
         // Loading and compiling the query classes would otherwise cause full collections.
         options.addAll(List.of("-XX:MetaspaceSize=128m", "-XX:ReservedCodeCacheSize=192m", "-XX:SweeperThreshold=50"));
+        if (nodeCoreCount < MIN_CORES_PER_OPTIMIZING_JVM) {
+            options.add("-XX:TieredStopAtLevel=1");
+        }
+        return options;
+    }
+
+    /** ZGC allocates the memory of its initial heap before the node starts, so a large one would delay a restart. */
+    private static List<String> listZgcOptions() {
+        return List.of(ZGC_OPTION, "-Xms64m", "-XX:-ZUncommit");
+    }
+
+    private static List<String> listSerialOptions(long heapMebibytes) {
+        List<String> options = new ArrayList<>(List.of("-XX:+UseSerialGC"));
+        // A heap that grows on demand does so in full collections.
+        options.add("-Xms" + heapMebibytes + "m");
+        // -XX:+AlwaysPreTouch would delay a restart, and map the heaps of idle nodes.
+        options.add("-Daustralis.preTouchMebibytes=" + heapMebibytes);
+        // Open panes should die young, but every collection is a full one once live data exceeds the old generation.
+        options.add("-Xmn" + Math.min(MAX_YOUNG_MEBIBYTES, heapMebibytes * 9 / 32) + "m");
+        options.addAll(List.of("-XX:SurvivorRatio=3", "-XX:TargetSurvivorRatio=90"));
         // Halves the collection pauses where the kernel offers huge pages.
         if (System.getProperty("os.name", "").equals("Linux")) {
             options.add("-XX:+UseTransparentHugePages");
-        }
-        if (hostNodeCount * MIN_CORES_PER_OPTIMIZING_JVM > Runtime.getRuntime().availableProcessors()) {
-            options.add("-XX:TieredStopAtLevel=1");
         }
         return options;
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.config.NodeRole;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +32,9 @@ class ClusterDirectoryTest {
     void writesTheConfigAndKeepsAnOwnerOnlyToken() throws IOException {
         ClusterDirectory directory = new ClusterDirectory(path.resolve("new"));
         ClusterConfig config = new ClusterConfig(
-                List.of(new ClusterConfig.Node("a", "01", "127.0.0.1", 1, "http://127.0.0.1:2")),
+                List.of(new ClusterConfig.Node("a", "01", "127.0.0.1", 1, "http://127.0.0.1:2")
+                        .withCapacity(4096, 2)
+                        .withRoles(NodeRole.INGEST, NodeRole.WORKER)),
                 List.of("a"),
                 Map.of("01", 3));
         directory.write(config);
@@ -39,6 +42,7 @@ class ClusterDirectoryTest {
         directory.write(config);
 
         assertThat(directory.readConfig()).isEqualTo(config);
+        assertThat(directory.getConfigFile()).content().contains("heap_mib: 4096", "ingest");
         assertThat(directory.readToken()).isEqualTo(token).hasSize(64);
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.getTokenFile())))
                 .isEqualTo("rw-------");
@@ -53,6 +57,11 @@ class ClusterDirectoryTest {
     @CsvSource(delimiter = '|', textBlock = """
             port: 7402          | port: many   | cluster.yaml:3:
             port: 7402          | port: 70000  | 'port' of node 'b' is 70000
+            name: b             | name: b, heap_mib: 4 | 'heap_mib' of node 'b' is 4; expected at least 64
+            name: b             | name: b, heap_mib: 4g | from String "4g"
+            name: b             | name: b, cores: 0 | 'cores' of node 'b' is 0
+            name: b             | name: b, roles: [~] | 'roles' of node 'b' has an empty item
+            name: b             | name: b, roles: [head] | from String "head"
             name: b             | name: a      | node 'a' is listed twice
             name: b             | name: ../b   | node name is '../b'
             region: r02         | region: ~    | region of node 'b' is 'null'

@@ -64,6 +64,8 @@ final class NodeMetrics {
                 .map(MemoryPoolMXBean::getName)
                 .collect(Collectors.toSet());
         return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+                // ZGC reports its pauses as collections without memory figures.
+                .filter(collector -> !collector.getName().endsWith(" Pauses"))
                 .map(GarbageCollectorMXBean::getLastGcInfo)
                 .filter(Objects::nonNull)
                 .max(Comparator.comparingLong(GcInfo::getEndTime))

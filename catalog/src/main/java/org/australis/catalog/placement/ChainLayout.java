@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.config.ClusterConfig.Node;
+import org.australis.core.config.NodeRole;
 import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.QueryPlan;
 
@@ -114,19 +115,21 @@ final class ChainLayout {
         Candidates<String> regions = new Candidates<>(topology.listRegions())
                 .preferMatching(region -> !config.listNodeNames(region).isEmpty());
         if (chains.isEmpty()) {
-            regions.preferMatching(this::hasReachableNode).preferMatching(inputRegions::contains);
+            regions.preferMatching(this::hasReachableNode)
+                    .preferMatching(this::hasQueryNode)
+                    .preferMatching(inputRegions::contains);
         } else {
             regions.preferLowest(region -> Collections.frequency(homeRegions, region))
-                    .preferMatching(this::hasReachableNode);
+                    .preferMatching(this::hasReachableNode)
+                    .preferMatching(this::hasQueryNode);
             if (farApart) {
                 regions.preferFarthest(region -> getMinRoundTripNanos(region, homeRegions));
             } else {
                 regions.preferNearest(region -> getMinRoundTripNanos(region, homeRegions));
             }
         }
-        return regions.preferMatching(
-                        region -> config.listNodeNames(region).stream().anyMatch(this::hasGroupOfNextChain))
-                .preferMatching(region -> config.listNodeNames(region).stream()
+        return regions.preferMatching(region -> listQueryNodes(region).stream().anyMatch(this::hasGroupOfNextChain))
+                .preferMatching(region -> listQueryNodes(region).stream()
                         .anyMatch(node -> loads.getHeads().canStartGroup(node, plan)))
                 .preferLowest(this::estimateRegionLoad)
                 .getFirst();
@@ -138,13 +141,24 @@ final class ChainLayout {
                 : loads.getHeads().canJoinGroup(node, plan);
     }
 
+    private boolean hasQueryNode(String region) {
+        return !listQueryNodes(region).isEmpty();
+    }
+
+    private List<String> listQueryNodes(String region) {
+        return config.nodes().stream()
+                .filter(node -> node.region().equals(region) && node.hasRole(NodeRole.QUERY))
+                .map(Node::name)
+                .toList();
+    }
+
     private boolean hasReachableNode(String region) {
         return !unreachableNodes.containsAll(config.listNodeNames(region));
     }
 
     /** Returns the load per node. Chains that need a node per stage gather in the regions that already use that many. */
     private double estimateRegionLoad(String region) {
-        List<String> nodes = config.listNodeNames(region);
+        List<String> nodes = hasQueryNode(region) ? listQueryNodes(region) : config.listNodeNames(region);
         double activationLoad = placement == Placement.STAGED
                 ? connections.estimateActivationLoad(nodes, plan.stages().size())
                 : 0;
@@ -163,6 +177,10 @@ final class ChainLayout {
         if (chains.indexOf(chain) < namedChainCount) {
             nodes.preferMatching(node -> node.region().equals(chain.homeRegion));
         }
+        List<String> replicaHosts =
+                replicas.stream().map(node -> loads.findHost(node.name())).toList();
+        nodes.preferMatching(node -> node.hasRole(NodeRole.QUERY))
+                .preferLowest(node -> Collections.frequency(replicaHosts, loads.findHost(node.name())));
         if (placement == Placement.SCATTERED) {
             Set<String> producerRegions = listProducerRegions(stage, chains.indexOf(chain));
             nodes.preferMatching(node -> !producerRegions.contains(node.region()));
@@ -195,6 +213,7 @@ final class ChainLayout {
                 .preferLowest(node -> loads.getLoad(node.name())
                         + connections.estimateAddedLoad(node.name(), peers)
                         + addedLoadsByNode.getOrDefault(node.name(), 0.0))
+                .preferLowest(node -> loads.getHostLoad(node.name()))
                 .getFirst();
     }
 

@@ -9,7 +9,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.config.NodeRole;
 import org.australis.core.schema.PhysicalType;
 import org.australis.core.schema.Schema;
 import org.australis.core.selection.Selection;
@@ -23,22 +25,23 @@ import org.australis.engine.plan.QueryPlan;
  * it is full. The planner has no statistics; journal/head-placement.md has the measurements behind the estimates.
  */
 final class HeadGroups {
-    private static final int MAX_HEADS_PER_GROUP = 48;
-
-    /** With a tentative copy, this state takes a quarter of a 256 MiB heap. */
-    private static final double MAX_STATE_BYTES_PER_NODE = 32 << 20;
-
     /** The state of a scan of all streams, and of the operators that read it. */
     private static final double SCAN_STATE_BYTES = 768 << 10;
 
-    /** The memory of a home member's recent rows and queues. */
-    private static final double HOME_MEMBER_BYTES = 16 << 20;
-
-    /** The state of heads with few streams that a home member takes before they use other nodes. */
-    private static final double LARGE_GROUP_RESERVE_BYTES = 4 << 20;
-
-    /** The state of one pane of a hopping window. */
+    /** The state of one pane of a hopping window, for up to {@link #PANE_STREAM_COUNT} streams. More streams bring more keys. */
     private static final double PANE_STATE_BYTES = 100 << 10;
+
+    private static final int PANE_STREAM_COUNT = 3000;
+    private static final double MAX_WINDOW_STATE_BYTES = 8 << 20;
+
+    /** From this state on, the steps and collections of a node's heads delay its other fragments. */
+    private static final double LARGE_GROUP_STATE_BYTES = 16 << 20;
+
+    /** The utilization from which a node should start no further group. A full group has it, and so does a home member without heads. */
+    private static final double BUSY_UTILIZATION = 0.5;
+
+    /** Smaller differences of utilization are left to other criteria. */
+    private static final double UTILIZATION_STEP = SCAN_STATE_BYTES / HeadCapacity.DEFAULT.stateBytes();
 
     /**
      * What similar selections have in common. Their ranges probably overlap.
@@ -58,6 +61,9 @@ final class HeadGroups {
 
     private final CatalogSnapshot snapshot;
     private final Set<HomeMember> homeMembers;
+    private final Map<String, HeadCapacity> capacitiesByNode = new HashMap<>();
+    private final Map<String, String> regionsByNode = new HashMap<>();
+    private final Map<String, List<String>> queryNodesByRegion = new HashMap<>();
     private final Map<String, List<QueryPlan>> plansByNode = new HashMap<>();
     private final Map<String, Double> stateBytesByNode = new HashMap<>();
     private final IdentityHashMap<QueryPlan, Set<ScanKey>> cachedKeys = new IdentityHashMap<>();
@@ -65,6 +71,15 @@ final class HeadGroups {
 
     HeadGroups(ClusterConfig config, CatalogSnapshot snapshot) {
         this.snapshot = snapshot;
+        for (ClusterConfig.Node node : config.nodes()) {
+            capacitiesByNode.put(node.name(), HeadCapacity.ofNode(node));
+            regionsByNode.put(node.name(), node.region());
+            if (node.hasRole(NodeRole.QUERY)) {
+                queryNodesByRegion
+                        .computeIfAbsent(node.region(), _ -> new ArrayList<>())
+                        .add(node.name());
+            }
+        }
         homeMembers = snapshot.list(PartitionEntry.KIND).stream()
                 .flatMap(partition -> partition.members().stream()
                         .filter(member ->
@@ -80,41 +95,67 @@ final class HeadGroups {
 
     /** Returns whether {@code node} has a head with selections similar to those of {@code plan}, and the capacity for another. */
     boolean canJoinGroup(String node, QueryPlan plan) {
-        long headCount = plansByNode.getOrDefault(node, List.of()).stream()
-                .filter(other -> hasSimilarScans(plan, other))
-                .limit(MAX_HEADS_PER_GROUP)
-                .count();
-        return headCount > 0
-                && headCount < MAX_HEADS_PER_GROUP
-                && (findStateBytes(plan) == 0
-                        || getStateBytes(node) + findStateBytes(plan) <= MAX_STATE_BYTES_PER_NODE);
-    }
-
-    /**
-     * Returns the lowest rank for a node whose group {@code plan} can join, and else for the one with the most capacity for a new group.
-     * A group that reads a whole table avoids its home members, whose pauses would delay the input of every query.
-     * Other heads take those nodes first, and so stay away from the large groups.
-     */
-    double rankNode(String node, QueryPlan plan) {
-        if (canJoinGroup(node, plan)) {
-            return -1;
+        HeadCapacity capacity = getCapacity(node);
+        if (findStateBytes(plan) > 0 && getStateBytes(node) + findStateBytes(plan) > capacity.stateBytes()) {
+            return false;
         }
-        boolean isHomeMember =
-                plan.scans().stream().anyMatch(scan -> homeMembers.contains(new HomeMember(node, scan.table())));
-        double reservedBytes = readsWholeTable(plan)
-                ? (isHomeMember ? HOME_MEMBER_BYTES : 0)
-                : (isHomeMember ? 0 : LARGE_GROUP_RESERVE_BYTES);
-        return Math.floor((getStateBytes(node) + reservedBytes) / SCAN_STATE_BYTES);
+        long headCount = getPlans(node).stream()
+                .filter(other -> hasSimilarScans(plan, other))
+                .limit(capacity.headCount())
+                .count();
+        return headCount > 0 && headCount < capacity.headCount();
     }
 
-    /** Returns whether {@code node} is better for a new group than a home member without heads. */
+    /** Returns the lowest rank for a node whose group {@code plan} can join, and else for the one with the most capacity for a new group. */
+    double rankNode(String node, QueryPlan plan) {
+        return canJoinGroup(node, plan) ? -1 : Math.floor(estimateUtilization(node, plan) / UTILIZATION_STEP);
+    }
+
+    /** Returns whether {@code node} is better for the head of {@code plan} than a home member without heads. */
     boolean canStartGroup(String node, QueryPlan plan) {
-        return rankNode(node, plan) < Math.floor(HOME_MEMBER_BYTES / SCAN_STATE_BYTES);
+        return estimateUtilization(node, plan) < BUSY_UTILIZATION || canJoinGroup(node, plan);
     }
 
     /** Returns whether {@code node} has a group whose collections and long steps would delay other fragments. */
     boolean hasLargeGroup(String node) {
-        return getStateBytes(node) >= HOME_MEMBER_BYTES;
+        return getStateBytes(node) >= LARGE_GROUP_STATE_BYTES;
+    }
+
+    private double estimateUtilization(String node, QueryPlan plan) {
+        HeadCapacity capacity = getCapacity(node);
+        return computeReservation(node, plan)
+                + Math.max(
+                        getStateBytes(node) / capacity.stateBytes(),
+                        BUSY_UTILIZATION * getPlans(node).size() / capacity.headCount());
+    }
+
+    /**
+     * Heads avoid the home members of their tables, since the event loop of a member delays the input of every query. If a region
+     * has only one other node, the heads that prune streams leave it to those that read whole tables.
+     */
+    private double computeReservation(String node, QueryPlan plan) {
+        boolean prefersMembers = !readsWholeTable(plan)
+                && queryNodesByRegion.getOrDefault(regionsByNode.get(node), List.of()).stream()
+                                .filter(other -> !isHomeMember(other, plan))
+                                .limit(2)
+                                .count()
+                        < 2;
+        if (prefersMembers) {
+            return isHomeMember(node, plan) ? 0 : BUSY_UTILIZATION / 4;
+        }
+        return isHomeMember(node, plan) ? BUSY_UTILIZATION : 0;
+    }
+
+    private boolean isHomeMember(String node, QueryPlan plan) {
+        return plan.scans().stream().anyMatch(scan -> homeMembers.contains(new HomeMember(node, scan.table())));
+    }
+
+    private HeadCapacity getCapacity(String node) {
+        return capacitiesByNode.getOrDefault(node, HeadCapacity.DEFAULT);
+    }
+
+    private List<QueryPlan> getPlans(String node) {
+        return plansByNode.getOrDefault(node, List.of());
     }
 
     /** A further table of one plan has its own sessions, so only the common tables count. */
@@ -171,26 +212,32 @@ final class HeadGroups {
     }
 
     private double findStateBytes(QueryPlan plan) {
-        return cachedStateBytes.computeIfAbsent(plan, HeadGroups::estimateStateBytes);
+        return cachedStateBytes.computeIfAbsent(plan, this::estimateStateBytes);
     }
 
     /** The sides of a self-join share their state, and a further table is usually much smaller. */
-    private static double estimateStateBytes(QueryPlan plan) {
+    private double estimateStateBytes(QueryPlan plan) {
         long lookback = plan.stages().getFirst().lookback();
         return plan.scans().stream()
                 .mapToDouble(scan -> NodeLoads.estimateFraction(scan)
-                        * (isSelective(scan) ? SCAN_STATE_BYTES / 3 : estimateStateBytes(scan.root(), lookback)))
+                        * (isSelective(scan) ? SCAN_STATE_BYTES / 3 : estimateStateBytes(scan, lookback)))
                 .max()
                 .orElse(0);
     }
 
-    private static double estimateStateBytes(PlanNode scanRoot, long stageLookback) {
-        return switch (scanRoot) {
+    private double estimateStateBytes(QueryPlan.Scan scan, long stageLookback) {
+        return switch (scan.root()) {
             case PlanNode.TopN _ -> 0;
             case PlanNode.WindowAggregate aggregate -> {
                 double paneCount =
                         1 + (double) stageLookback / Timestamps.computeGcd(aggregate.slide(), aggregate.size());
-                yield Math.clamp(paneCount * PANE_STATE_BYTES, SCAN_STATE_BYTES, MAX_STATE_BYTES_PER_NODE / 4);
+                TableEntry table = snapshot.find(TableEntry.KIND, scan.table());
+                double streamFactor =
+                        table == null ? 1 : Math.max(1, (double) table.streams().size() / PANE_STREAM_COUNT);
+                yield Math.clamp(
+                        paneCount * PANE_STATE_BYTES * streamFactor,
+                        SCAN_STATE_BYTES,
+                        MAX_WINDOW_STATE_BYTES * streamFactor);
             }
             default -> SCAN_STATE_BYTES;
         };

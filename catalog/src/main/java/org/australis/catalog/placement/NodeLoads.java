@@ -25,10 +25,13 @@ final class NodeLoads {
     private static final double PRUNED_SCAN_FRACTION = 0.25;
 
     private final Map<String, Double> loadsByNode = new HashMap<>();
+    private final Map<String, String> hostsByNode = new HashMap<>();
+    private final Map<String, Double> loadsByHost = new HashMap<>();
     private final HeadGroups heads;
 
     NodeLoads(ClusterConfig config, CatalogSnapshot snapshot) {
         heads = new HeadGroups(config, snapshot);
+        config.nodes().forEach(node -> hostsByNode.put(node.name(), config.findHost(node.name())));
         config.catalogVoters().forEach(voter -> addLoad(voter, VOTER_LOAD));
         snapshot.list(PartitionEntry.KIND)
                 .forEach(partition -> partition.members().forEach(member -> addLoad(member, INGEST_MEMBER_LOAD)));
@@ -50,6 +53,16 @@ final class NodeLoads {
         return loadsByNode.getOrDefault(node, 0.0);
     }
 
+    /** Returns the load of all nodes on the host of {@code node}. */
+    double getHostLoad(String node) {
+        return loadsByHost.getOrDefault(findHost(node), 0.0);
+    }
+
+    /** Returns an empty string for a node that the configuration lacks. */
+    String findHost(String node) {
+        return hostsByNode.getOrDefault(node, "");
+    }
+
     HeadGroups getHeads() {
         return heads;
     }
@@ -63,6 +76,7 @@ final class NodeLoads {
 
     private void addLoad(String node, double load) {
         loadsByNode.merge(node, load, Double::sum);
+        loadsByHost.merge(findHost(node), load, Double::sum);
     }
 
     void addQuery(QueryPlan plan, List<QueryEntry.StageAssignment> stages) {

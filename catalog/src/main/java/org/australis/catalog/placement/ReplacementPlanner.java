@@ -17,6 +17,7 @@ import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.config.NodeRole;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +121,7 @@ final class ReplacementPlanner {
         QueryEntry query = findQuery(replica.query());
         return query != null
                 && !query.dropped()
+                && config.hasRole(newNode, NodeRole.QUERY)
                 && query.stages().stream()
                         .flatMap(stage -> stage.replicasByPartition().stream())
                         .noneMatch(replicas -> replicas.contains(newNode))

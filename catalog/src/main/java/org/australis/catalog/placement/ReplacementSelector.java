@@ -4,6 +4,7 @@ import java.util.List;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.config.NodeRole;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the nodes of new replicas, each with the load of the earlier choices. */
@@ -30,12 +31,18 @@ final class ReplacementSelector {
         HeadGroups heads = loads.getHeads();
         List<String> replicas = query.listReplicas(stage, partition);
         List<String> replicaRegions = replicas.stream().map(this::getRegion).toList();
+        List<String> survivorHosts = replicas.stream()
+                .filter(node -> !node.equals(oldNode))
+                .map(config::findHost)
+                .toList();
         String oldRegion = getRegion(oldNode);
         String newNode = new Candidates<>(candidates.stream()
                         .filter(node -> !replicas.contains(node))
                         .toList())
                 .preferMatching(node -> getRegion(node).equals(oldRegion))
                 .preferMatching(node -> !replicaRegions.contains(getRegion(node)))
+                .preferMatching(node -> config.hasRole(node, NodeRole.QUERY))
+                .preferMatching(node -> !survivorHosts.contains(config.findHost(node)))
                 .preferLowest(node -> topology.getRoundTripNanos(oldRegion, getRegion(node)))
                 .preferMatching(node -> query.stages().stream()
                         .flatMap(other -> other.replicasByPartition().stream())
@@ -43,6 +50,7 @@ final class ReplacementSelector {
                 .preferLowest(
                         node -> stage > 0 ? (heads.hasLargeGroup(node) ? 1 : 0) : heads.rankNode(node, query.plan()))
                 .preferLowest(loads::getLoad)
+                .preferLowest(loads::getHostLoad)
                 .getFirst();
         loads.addReplica(newNode, query.plan(), stage);
         return newNode;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.australis.catalog.InMemoryCatalog;
 import org.australis.catalog.RingCluster;
@@ -33,7 +34,11 @@ final class PlacementFixture {
     final InMemoryCatalog catalog = new InMemoryCatalog();
 
     PlacementFixture(int regionCount, int nodesPerRegion) {
-        config = RingCluster.createConfig(regionCount, nodesPerRegion);
+        this(regionCount, nodesPerRegion, UnaryOperator.identity());
+    }
+
+    PlacementFixture(int regionCount, int nodesPerRegion, UnaryOperator<ClusterConfig.Node> nodeMapper) {
+        config = RingCluster.createConfig(regionCount, nodesPerRegion).mapNodes(nodeMapper);
         List<String> regions = config.listRegions();
         List<TableEntry.Stream> streams = new ArrayList<>();
         for (int first = 0; first < regionCount; first++) {

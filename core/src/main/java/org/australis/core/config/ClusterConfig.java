@@ -1,8 +1,11 @@
 package org.australis.core.config;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.australis.core.AustralisException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code cluster.yaml}.
@@ -16,8 +19,41 @@ public record ClusterConfig(List<Node> nodes, List<String> catalogVoters, Map<St
      *
      * @param port the port of the binary protocol
      * @param url the base URL of the HTTP API
+     * @param heapMib the size of the heap in MiB, or null if it is not declared
+     * @param cores the node's share of its host's cores, or null if it is not declared
+     * @param roles null stands for all roles
      */
-    public record Node(String name, String region, String host, int port, String url) {}
+    public record Node(
+            String name,
+            String region,
+            String host,
+            int port,
+            String url,
+            @Nullable Integer heapMib,
+            @Nullable Integer cores,
+            @Nullable List<NodeRole> roles) {
+        /** Creates a node with all roles and no declared capacity. */
+        public Node(String name, String region, String host, int port, String url) {
+            this(name, region, host, port, url, null, null, null);
+        }
+
+        public boolean hasRole(NodeRole role) {
+            return roles == null || roles.contains(role);
+        }
+
+        public Node withCapacity(int newHeapMib, int newCores) {
+            return new Node(name, region, host, port, url, newHeapMib, newCores, roles);
+        }
+
+        public Node withRoles(NodeRole... newRoles) {
+            return new Node(name, region, host, port, url, heapMib, cores, List.of(newRoles));
+        }
+    }
+
+    /** Returns this configuration with {@code mapper} applied to each node. */
+    public ClusterConfig mapNodes(UnaryOperator<Node> mapper) {
+        return new ClusterConfig(nodes.stream().map(mapper).toList(), catalogVoters, socksPorts);
+    }
 
     public Node getNode(String name) {
         for (Node node : nodes) {
@@ -31,6 +67,16 @@ public record ClusterConfig(List<Node> nodes, List<String> catalogVoters, Map<St
     /** Returns an empty string for a node that this file lacks, which a restored catalog can name. */
     public String findRegion(String name) {
         return hasNode(name) ? getNode(name).region() : "";
+    }
+
+    /** Returns an empty string for a node that this file lacks. Host names are not case-sensitive. */
+    public String findHost(String name) {
+        return hasNode(name) ? getNode(name).host().toLowerCase(Locale.ROOT) : "";
+    }
+
+    /** Returns false for a node that this file lacks. */
+    public boolean hasRole(String name, NodeRole role) {
+        return hasNode(name) && getNode(name).hasRole(role);
     }
 
     public boolean hasNode(String name) {

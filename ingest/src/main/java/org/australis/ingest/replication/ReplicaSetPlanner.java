@@ -1,6 +1,7 @@
 package org.australis.ingest.replication;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.config.NodeRole;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
@@ -61,17 +63,35 @@ public final class ReplicaSetPlanner {
         loads.merge(members.getFirst(), 1, Integer::sum);
     }
 
-    /** Returns the least loaded nodes of each region, nearest region first. Far regions give one node or none. */
+    /** Returns the best nodes of each region, nearest region first. Far regions give one node or none. */
     public List<String> listCandidates(String homeRegion, boolean includeFarRegions) {
+        return listCandidates(homeRegion, includeFarRegions, List.of());
+    }
+
+    /** Returns the candidates for a set that keeps {@code members}. */
+    List<String> listCandidates(String homeRegion, boolean includeFarRegions, Collection<String> members) {
         List<String> candidates = new ArrayList<>();
         List<String> regions = topology.listRegionsByDistance(homeRegion);
         for (int rank = 0; rank < regions.size() && (rank <= NEAR_REGION_COUNT || includeFarRegions); rank++) {
-            activeConfig.listNodeNames(regions.get(rank)).stream()
-                    .sorted(Comparator.comparingInt(node -> loads.getOrDefault(node, 0)))
+            rankNodes(regions.get(rank), members).stream()
                     .limit(rank == 0 ? HOME_CANDIDATE_COUNT : rank <= NEAR_REGION_COUNT ? NEAR_CANDIDATE_COUNT : 1)
                     .forEach(candidates::add);
         }
         return candidates;
+    }
+
+    /** Orders the nodes by the role {@code ingest}, then so that {@code members} and consecutive nodes share no host, then by load. */
+    private List<String> rankNodes(String region, Collection<String> members) {
+        Map<String, Integer> nodeCountsByHost = new HashMap<>();
+        members.forEach(member -> nodeCountsByHost.merge(config.findHost(member), 1, Integer::sum));
+        Comparator<String> byRole = Comparator.comparing(node -> !config.hasRole(node, NodeRole.INGEST));
+        List<String> nodes = new ArrayList<>(activeConfig.listNodeNames(region));
+        nodes.sort(byRole.thenComparingInt(node -> loads.getOrDefault(node, 0)));
+        Map<String, Integer> hostRanksByNode = new HashMap<>();
+        nodes.forEach(
+                node -> hostRanksByNode.put(node, nodeCountsByHost.merge(config.findHost(node), 1, Integer::sum)));
+        nodes.sort(byRole.thenComparingInt(node -> hostRanksByNode.getOrDefault(node, 0)));
+        return nodes;
     }
 
     /**

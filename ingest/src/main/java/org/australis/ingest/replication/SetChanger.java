@@ -114,7 +114,7 @@ final class SetChanger {
         ReplicaSetPlanner planner = createPlanner();
         Set<String> nodes = new LinkedHashSet<>(List.of(replica.endpoint.name()));
         nodes.addAll(preferredNodes);
-        nodes.addAll(planner.listCandidates(entry.id().region(), recoveryDelay.isSplit()));
+        nodes.addAll(planner.listCandidates(entry.id().region(), recoveryDelay.isSplit(), List.copyOf(nodes)));
         nodes.removeAll(excludedNodes);
         runExclusively(replica.probeCandidates(nodes), statuses -> {
             if (entry.equals(replica.getEntry())) {

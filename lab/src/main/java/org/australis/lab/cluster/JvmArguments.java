@@ -23,8 +23,11 @@ final class JvmArguments {
         List<String> arguments = new ArrayList<>(
                 NodeJvmOptions.listOptions(options.heapMebibytes(), options.regionCount() * options.nodesPerRegion()));
         // The working directory is the log directory.
-        arguments.add("-Xlog:gc:file=" + formatGcLogName(nodeName) + ":timemillis:filecount=2,filesize=8m");
-        arguments.addAll(cacheOptions);
+        boolean usesZgc = arguments.contains(NodeJvmOptions.ZGC_OPTION);
+        arguments.add("-Xlog:gc" + (usesZgc ? ",gc+phases" : "") + ":file=" + formatGcLogName(nodeName)
+                + ":timemillis:filecount=2,filesize=8m");
+        // The cache is recorded with compressed references, which ZGC lacks.
+        arguments.addAll(usesZgc ? List.of() : cacheOptions);
         arguments.addAll(options.jvmOptions());
         arguments.addAll(List.of(NODE_MAIN_CLASS, "--cluster", clusterDirectory.toString(), "--name", nodeName));
         return arguments;
@@ -33,7 +36,7 @@ final class JvmArguments {
     static List<String> createForEmulator(Path clusterDirectory) {
         List<String> arguments = new ArrayList<>(NodeJvmOptions.COMMON_OPTIONS);
         // A small young generation keeps pauses, which add to every emulated delay, at a few milliseconds.
-        arguments.addAll(List.of("-Xmn32m", "-Xmx1g", "-XX:MaxDirectMemorySize=8g"));
+        arguments.addAll(List.of("-XX:+UseSerialGC", "-Xmn32m", "-Xmx1g", "-XX:MaxDirectMemorySize=8g"));
         arguments.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
         arguments.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
         arguments.addAll(List.of(WanEmulatorMain.class.getName(), clusterDirectory.toString()));

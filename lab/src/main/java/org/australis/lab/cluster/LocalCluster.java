@@ -27,6 +27,7 @@ import org.australis.lab.wan.WanStatistics;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.Directories;
+import org.australis.runtime.NodeJvmOptions;
 
 /**
  * A cluster of one JVM per node and one for the WAN emulator. All its state is in the cluster directory, so any process
@@ -134,7 +135,9 @@ public final class LocalCluster implements AutoCloseable {
                 .iterator();
         new WanSettings(options.wanProfile(), options.uplinkBitsPerSecond(), ports.next()).write(directory.path());
         Files.write(directory.path().resolve(OPTIONS_FILE_NAME), Json.encode(options));
-        directory.write(options.createConfig(ports));
+        int coreCount = NodeJvmOptions.computeCoreShare(options.regionCount() * options.nodesPerRegion());
+        directory.write(
+                options.createConfig(ports).mapNodes(node -> node.withCapacity(options.heapMebibytes(), coreCount)));
     }
 
     private void startProcesses() throws IOException {
