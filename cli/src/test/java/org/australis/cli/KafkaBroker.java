@@ -40,11 +40,17 @@ final class KafkaBroker implements AutoCloseable {
 
     private final Path directory;
     private final Path serverFile;
-    private final Uuid clusterId = Uuid.randomUuid();
+    private final Uuid clusterId;
     private final Properties clientProperties = new Properties();
     private CommandProcess process;
 
     KafkaBroker(Path directory) throws Exception {
+        this(directory, Uuid.randomUuid(), "");
+    }
+
+    /** Continues from the data in {@code directory}, if it has any of {@code clusterId}. {@code settings} are further lines of the properties. */
+    KafkaBroker(Path directory, Uuid clusterId, String settings) throws Exception {
+        this.clusterId = clusterId;
         this.directory = Files.createDirectories(directory);
         List<Integer> ports = LoopbackPorts.findFreePorts(2);
         serverFile = Files.writeString(directory.resolve("server.properties"), """
@@ -71,8 +77,9 @@ offsets.topic.replication.factor=1
 transaction.state.log.num.partitions=1
 transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1
+%5$s
 """.formatted(
-                        ports.get(0), ports.get(1), directory.resolve("data"), LOGIN_MODULE));
+                        ports.get(0), ports.get(1), directory.resolve("data"), LOGIN_MODULE, settings));
         formatStorage(serverFile);
         clientProperties.putAll(Map.of(
                 "bootstrap.servers",
@@ -96,6 +103,12 @@ transaction.state.log.min.isr=1
     void crashAndRestart() throws Exception {
         process.close();
         startProcess();
+    }
+
+    /** Ends the broker in order, so that its files are complete and no longer preallocated. */
+    void shutDown() throws IOException, InterruptedException {
+        process.sendSignal("TERM");
+        process.waitForExit();
     }
 
     void sendSignal(String name) throws IOException, InterruptedException {

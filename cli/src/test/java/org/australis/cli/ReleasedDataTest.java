@@ -41,7 +41,7 @@ class ReleasedDataTest {
     @ParameterizedTest
     @MethodSource("listArchives")
     void continuesFromTheDataOfARelease(Path archive) throws IOException {
-        extractArchive(archive);
+        extractArchive(archive, directory);
         runOffline();
         boolean hasStoredBoundaries = Files.exists(directory.resolve("cluster/boundaries"));
         try (var _ = LocalCluster.start(directory.resolve("cluster"), new LocalClusterOptions(3, 1, WanProfile.OFF))) {
@@ -76,9 +76,9 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"cc10a336.zip", "8c515bd9.zip", "322e186d.zip"})
+    @ValueSource(strings = {"cc10a336.zip", "8c515bd9.zip", "322e186d.zip", "811f8c43.zip"})
     void continuesAFailedQueryAndALogWithARefusedStream(String archiveName) throws IOException {
-        extractArchive(ARCHIVE_DIRECTORY.resolve(archiveName));
+        extractArchive(ARCHIVE_DIRECTORY.resolve(archiveName), directory);
         try (var _ = LocalCluster.start(directory.resolve("cluster"), new LocalClusterOptions(3, 1, WanProfile.OFF))) {
             assertThat(runCommand("sql", "-e", "SHOW QUERIES").assertSuccess().output())
                     .containsPattern("pairs.*failed");
@@ -190,7 +190,7 @@ class ReleasedDataTest {
                 .toArray();
     }
 
-    private void extractArchive(Path archive) throws IOException {
+    static void extractArchive(Path archive, Path directory) throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(archive);
                 Stream<Path> entries = Files.walk(zip.getPath("/"))) {
             for (Path entry : entries.skip(1).toList()) {
@@ -199,7 +199,7 @@ class ReleasedDataTest {
         }
     }
 
-    private static List<Path> listFiles(Path parent) throws IOException {
+    static List<Path> listFiles(Path parent) throws IOException {
         try (Stream<Path> files = Files.list(parent)) {
             return files.sorted().toList();
         }
