@@ -43,7 +43,7 @@ class ReleasedKafkaDataTest {
             assertThat(runCommand(ReleasedKafkaData.createIngestCommand(broker, "--close"))
                             .errors())
                     .as("the group continues at its last marker")
-                    .containsPattern("rows read " + (END_SECOND - MARKER_SECOND) + "\\b");
+                    .contains("acknowledged " + (END_SECOND - MARKER_SECOND) + " rows");
             runCommand("sql", "-e", "ALTER STREAM 'silent' INTO events CLOSE");
 
             runCommand(ReleasedKafkaData.createPublishCommand(broker, "rows"));
