@@ -10,8 +10,11 @@ public final class FileFormats {
 
     public static final FileFormat RAFT_LOG = new FileFormat("ARFT", 6, 3);
 
-    /** In version 2, the record of an entry begins with its log index, and in version 3 also with the term before it. */
-    public static final FileFormat INGEST_LOG = new FileFormat("AILG", 3, 1);
+    /**
+     * In version 2, the record of an entry begins with its log index, and in version 3 also with the term before it. A segment of version 4
+     * can have a digest version, a schema version and an input position.
+     */
+    public static final FileFormat INGEST_LOG = new FileFormat("AILG", 4, 1);
 
     /** Version 2 ends with the restore time of each stream, if any has one. Version 3 always does, and then has the state change counts. */
     public static final FileFormat INGEST_CHECKPOINT = new FileFormat("AICP", 3, 1);
@@ -19,7 +22,8 @@ public final class FileFormats {
     /** Version 2 has the end of the trimmed entries. */
     public static final FileFormat INGEST_MEMBERSHIP = new FileFormat("AIMB", 2, 1);
 
-    public static final FileFormat INGEST_DIGESTS = new FileFormat("AIDG", 1);
+    /** Version 2 has the segments of {@link #INGEST_LOG} 4. */
+    public static final FileFormat INGEST_DIGESTS = new FileFormat("AIDG", 2, 1);
 
     /** Version 3 ends with the count of scan errors, unless that is 0. */
     public static final FileFormat REPLICA_CHECKPOINT = new FileFormat("ACKP", 3, 2);

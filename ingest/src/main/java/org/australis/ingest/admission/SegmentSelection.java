@@ -130,6 +130,9 @@ record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegme
             return indexes.length == 0 ? Batch.EMPTY : range.gather(indexes, indexes.length);
         });
         LogEntry.Segment extent = source.segment();
-        return SegmentRows.encode(LogEntry.Segment.describe(extent.streams(), extent.from(), extent.to(), rows), rows);
+        return SegmentRows.encode(
+                LogEntry.Segment.describe(extent.streams(), extent.from(), extent.to(), rows)
+                        .inheritAttributes(extent),
+                rows);
     }
 }

@@ -230,13 +230,11 @@ public final class Chunk {
         return INDEX_BYTES_PER_ENTRY * (getEndIndex() - firstIndex) + computeStreamSetBytes();
     }
 
-    /** Returns the heap size of the stream sets of the loaded entries. */
+    /** Returns the heap size of the stream sets and input positions of the loaded entries. */
     long computeStreamSetBytes() {
         if (summary == null || streamSetBytes == 0) {
             streamSetBytes = entries.stream()
-                    .mapToLong(entry -> entry instanceof LogEntry.Segment segment
-                            ? segment.streams().size() / Byte.SIZE
-                            : 0)
+                    .mapToLong(entry -> entry instanceof LogEntry.Segment segment ? segment.estimateVariableBytes() : 0)
                     .sum();
         }
         return streamSetBytes;

@@ -11,7 +11,9 @@ import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.source.InputPosition;
 import org.australis.protocol.source.Term;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of the log, without its rows. Streams are named by their index in order of creation. */
 public sealed interface LogEntry {
@@ -55,7 +57,10 @@ public sealed interface LogEntry {
      * @param abandoned whether the segment covers a pause, or fills a hole for an operator's pause or close
      * @param firstRowTime the smallest row time, or {@code Timestamps.END} if there are no rows
      * @param rowsEnd the largest row time plus 1, or {@code Timestamps.BEGINNING} if there are no rows
-     * @param digest the value of {@code RowHash.computeDigest}
+     * @param digest the sum of the rows' hashes. Two digests are comparable only if their {@code digestVersion} is equal.
+     * @param digestVersion identifies the hash function; 0 is {@code RowHash.computeDigest}. It is 0 if there are no rows.
+     * @param schemaVersion the version of the table's columns that the rows have; 0 is that of {@code CREATE TABLE}, and of no rows
+     * @param inputPosition where the source's input continues after {@code to}, or null if the source has sent none
      */
     record Segment(
             BitSet streams,
@@ -65,8 +70,37 @@ public sealed interface LogEntry {
             int rowCount,
             long firstRowTime,
             long rowsEnd,
-            long digest)
+            long digest,
+            int digestVersion,
+            int schemaVersion,
+            @Nullable InputPosition inputPosition)
             implements LogEntry {
+        /** The only flag before {@code AILG} 4. A segment without the others has the same bytes in all versions. */
+        private static final int ABANDONED_FLAG = 1;
+
+        private static final int VERSIONS_FLAG = 2;
+        private static final int INPUT_POSITION_FLAG = 4;
+
+        public Segment {
+            if (digestVersion < 0 || schemaVersion < 0 || (rowCount == 0 && (digestVersion | schemaVersion) != 0)) {
+                throw new IllegalArgumentException("digestVersion " + digestVersion + " and schemaVersion "
+                        + schemaVersion + " are invalid for rowCount " + rowCount);
+            }
+        }
+
+        /** Creates a segment whose versions are 0, without an input position. */
+        public Segment(
+                BitSet streams,
+                long from,
+                long to,
+                boolean abandoned,
+                int rowCount,
+                long firstRowTime,
+                long rowsEnd,
+                long digest) {
+            this(streams, from, to, abandoned, rowCount, firstRowTime, rowsEnd, digest, 0, 0, null);
+        }
+
         public static Segment describe(BitSet streams, long from, long to, Batch rows) {
             return describe(streams, from, to, BatchRanges.wrapBatch(rows));
         }
@@ -95,19 +129,51 @@ public sealed interface LogEntry {
             BitSet streams = StreamSets.read(reader);
             long from = reader.readLong();
             long to = reader.readLong();
-            boolean abandoned = reader.readBoolean();
+            int flags = reader.readByte();
             int rowCount = reader.readVarInt();
-            return rowCount == 0
-                    ? createEmpty(streams, from, to, abandoned)
-                    : new Segment(
-                            streams,
-                            from,
-                            to,
-                            abandoned,
-                            rowCount,
-                            reader.readLong(),
-                            reader.readLong(),
-                            reader.readLong());
+            boolean hasRows = rowCount > 0;
+            if ((flags & ~(ABANDONED_FLAG | INPUT_POSITION_FLAG | (hasRows ? VERSIONS_FLAG : 0))) != 0) {
+                throw reader.createError("flags " + flags + " are invalid for a segment of " + rowCount + " rows");
+            }
+            boolean hasVersions = (flags & VERSIONS_FLAG) != 0;
+            return new Segment(
+                    streams,
+                    from,
+                    to,
+                    (flags & ABANDONED_FLAG) != 0,
+                    rowCount,
+                    hasRows ? reader.readLong() : Timestamps.END,
+                    hasRows ? reader.readLong() : Timestamps.BEGINNING,
+                    hasRows ? reader.readLong() : 0,
+                    hasVersions ? reader.readVarInt() : 0,
+                    hasVersions ? reader.readVarInt() : 0,
+                    (flags & INPUT_POSITION_FLAG) != 0 ? InputPosition.read(reader) : null);
+        }
+
+        /** Returns this segment with {@code newSchemaVersion}, unless it has no rows, and with {@code newInputPosition}. */
+        public Segment withAttributes(int newSchemaVersion, @Nullable InputPosition newInputPosition) {
+            return new Segment(
+                    streams,
+                    from,
+                    to,
+                    abandoned,
+                    rowCount,
+                    firstRowTime,
+                    rowsEnd,
+                    digest,
+                    digestVersion,
+                    rowCount == 0 ? 0 : newSchemaVersion,
+                    newInputPosition);
+        }
+
+        /** Returns this part of {@code whole} with its schema version, and with its input position if both have the same end. */
+        public Segment inheritAttributes(Segment whole) {
+            return withAttributes(whole.schemaVersion, to == whole.to ? whole.inputPosition : null);
+        }
+
+        /** Returns the heap size of the stream set's bits and of the input position. */
+        long estimateVariableBytes() {
+            return (long) streams.size() / Byte.SIZE + (inputPosition == null ? 0 : inputPosition.estimateBytes());
         }
 
         /** Returns {@code to}, or for a closing segment the end of its rows. */
@@ -125,12 +191,22 @@ public sealed interface LogEntry {
             StreamSets.write(writer, streams);
             writer.writeLong(from);
             writer.writeLong(to);
-            writer.writeBoolean(abandoned);
+            boolean hasVersions = digestVersion != 0 || schemaVersion != 0;
+            writer.writeByte((abandoned ? ABANDONED_FLAG : 0)
+                    | (hasVersions ? VERSIONS_FLAG : 0)
+                    | (inputPosition != null ? INPUT_POSITION_FLAG : 0));
             writer.writeVarLong(rowCount);
             if (rowCount > 0) {
                 writer.writeLong(firstRowTime);
                 writer.writeLong(rowsEnd);
                 writer.writeLong(digest);
+            }
+            if (hasVersions) {
+                writer.writeVarLong(digestVersion);
+                writer.writeVarLong(schemaVersion);
+            }
+            if (inputPosition != null) {
+                inputPosition.write(writer);
             }
         }
     }

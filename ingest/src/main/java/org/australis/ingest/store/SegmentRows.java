@@ -31,9 +31,15 @@ public record SegmentRows(LogEntry.Segment segment, BatchRanges rows, EncodedEnt
             return this;
         }
         if (segment.abandoned()) {
-            return encode(LogEntry.Segment.createEmpty(part.streams(), part.from(), part.to(), true), Batch.EMPTY);
+            return encode(
+                    LogEntry.Segment.createEmpty(part.streams(), part.from(), part.to(), true)
+                            .inheritAttributes(segment),
+                    Batch.EMPTY);
         }
         BatchRanges partRows = rows.mapRanges((range, _) -> columns.selectRows(segment, range, part));
-        return encode(LogEntry.Segment.describe(part.streams(), part.from(), part.to(), partRows), partRows);
+        return encode(
+                LogEntry.Segment.describe(part.streams(), part.from(), part.to(), partRows)
+                        .inheritAttributes(segment),
+                partRows);
     }
 }

@@ -122,7 +122,7 @@ final class TrimmedDigests {
         long firstRowTime = Timestamps.END;
         for (long index = firstIndex; index < endIndex; index++) {
             if (log.getEntry(index) instanceof LogEntry.Segment segment && segment.rowCount() > 0) {
-                segments.add(segment);
+                segments.add(segment.withAttributes(segment.schemaVersion(), null));
                 firstRowTime = Math.min(firstRowTime, segment.firstRowTime());
             }
         }
