@@ -1,5 +1,6 @@
 package org.australis.catalog;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -24,6 +25,7 @@ final class CatalogEntry {
     private @Nullable Object decodedValue;
     private @Nullable SoftReference<Object> cachedValue;
     private int jsonBytes;
+    private boolean hasCurrentFormat;
 
     CatalogEntry(String key, long version, byte[] value) {
         this.key = key;
@@ -67,12 +69,23 @@ final class CatalogEntry {
         return key.length() + value.length;
     }
 
-    /** Synchronized because planning reads snapshots outside the event loop. */
-    synchronized <T> T decodeValue(CatalogKind<T> kind) {
+    /** Returns an equal entry that does not keep a value which was, or may yet be, converted from an earlier format. */
+    synchronized CatalogEntry discardConvertedValue() {
+        return hasCurrentFormat ? this : new CatalogEntry(key, version, value);
+    }
+
+    /** Synchronized because planning reads snapshots outside the event loop. {@code snapshot} contains this entry. */
+    synchronized <T> T decodeValue(CatalogKind<T> kind, CatalogSnapshot snapshot) {
         Object decoded = cachedValue == null ? decodedValue : cachedValue.get();
         if (decoded == null) {
             byte[] json = inflateValue();
             jsonBytes = json.length;
+            EntryMigration migration = kind.migration();
+            if (migration != null) {
+                ObjectNode tree = Json.decode(json, ObjectNode.class);
+                hasCurrentFormat = !migration.convertValue(tree, snapshot);
+                json = hasCurrentFormat ? json : Json.encode(tree);
+            }
             decoded = Json.decode(json, kind.type());
             if (kind.isSoftlyCached()) {
                 cachedValue = new SoftReference<>(decoded);

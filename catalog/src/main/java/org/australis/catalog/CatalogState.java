@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
@@ -40,13 +42,13 @@ public final class CatalogState implements CatalogSnapshot {
     @Override
     public <T> @Nullable T find(CatalogKind<T> kind, String name) {
         CatalogEntry entry = entriesByKey.get(kind.toKey(name));
-        return entry == null ? null : entry.decodeValue(kind);
+        return entry == null ? null : entry.decodeValue(kind, this);
     }
 
     @Override
     public <T> List<T> list(CatalogKind<T> kind) {
         return selectEntries(entriesByKey, kind).values().stream()
-                .map(entry -> entry.decodeValue(kind))
+                .map(entry -> entry.decodeValue(kind, this))
                 .toList();
     }
 
@@ -114,6 +116,7 @@ public final class CatalogState implements CatalogSnapshot {
         NavigableMap<String, CatalogEntry> nextEntries = new TreeMap<>(entriesByKey);
         transaction.deletes().forEach(nextEntries::remove);
         transaction.puts().forEach((key, value) -> nextEntries.put(key, new CatalogEntry(key, version + 1, value)));
+        discardStaleConversions(nextEntries);
         return new CatalogState(
                 version + 1,
                 transaction.deletes().isEmpty() ? lastDeleteVersion : version + 1,
@@ -145,8 +148,17 @@ public final class CatalogState implements CatalogSnapshot {
         }
         NavigableMap<String, CatalogEntry> nextEntries = new TreeMap<>(entriesByKey);
         delta.applyTo(nextEntries);
+        discardStaleConversions(nextEntries);
         return new CatalogState(
                 delta.getToVersion(), delta.getLastDeleteVersion(), nextEntries, hashes.extend(delta.getHashes()));
+    }
+
+    /** A transaction of an earlier release can change the sources of a converted value, without changing its own entry. */
+    private void discardStaleConversions(NavigableMap<String, CatalogEntry> nextEntries) {
+        if (Objects.requireNonNull(QueryEntry.KIND.migration()).listSourceKinds().stream()
+                .anyMatch(source -> !selectEntries(entriesByKey, source).equals(selectEntries(nextEntries, source)))) {
+            selectEntries(nextEntries, QueryEntry.KIND).replaceAll((_, entry) -> entry.discardConvertedValue());
+        }
     }
 
     /** Returns the size of the keys and the encoded values. */

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QuerySettings;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.schema.DataType;
 import org.australis.engine.plan.Expression;
@@ -261,7 +262,8 @@ class StreamAdministrationTest {
         cluster.catalog.put(
                 QueryEntry.KIND,
                 name,
-                new QueryEntry(1, name, "", plan, List.of(), BEGINNING, SECOND, END, false, scans, List.of()));
+                new QueryEntry(
+                        1, name, "", plan, List.of(), BEGINNING, QuerySettings.ofMaxDelay(SECOND), scans, List.of()));
         world.runFor(200 * MILLISECOND);
     }
 

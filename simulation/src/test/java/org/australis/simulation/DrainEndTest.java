@@ -5,7 +5,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
 import java.util.List;
-import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.io.Capacities;
 import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
@@ -35,7 +35,7 @@ class DrainEndTest {
 
         sendSeconds(120);
 
-        assertThat(script.cluster.getCatalog().list(DrainEntry.KIND)).isEmpty();
+        assertThat(script.cluster.getCatalog().list(QueryEntry.KIND)).noneMatch(query -> query.findDrain() != null);
     }
 
     private void sendSeconds(int count) {

@@ -8,7 +8,7 @@ import static org.australis.simulation.Scenarios.THREE_REGIONS;
 import static org.australis.simulation.Scenarios.getNode;
 
 import java.util.List;
-import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.testkit.SimulatedWorld;
@@ -56,7 +56,8 @@ class DroppedRecordTest {
         assertThat(replay.getFailure()).contains("was dropped");
         assertThat(replay.getFrontier()).isEqualTo(live.getFrontier());
         replay.assertExactRows(simulation, QueryTemplate.PIPELINE);
-        assertThat(simulation.getCluster().getCatalog().list(DrainEntry.KIND)).isEmpty();
+        assertThat(simulation.getCluster().getCatalog().list(QueryEntry.KIND))
+                .noneMatch(query -> query.findDrain() != null);
         simulation.verify();
     }
 }

@@ -6,9 +6,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.protocol.admin.NodeMethods.NodeState;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
@@ -73,11 +71,7 @@ class EvictionProofTest extends FailingQueryFixture {
         sendSeconds(15);
         script.cluster.executeSql("DROP QUERY q");
         script.world.runFor(20 * SECOND);
-        Transaction transaction = Transaction.create();
-        transaction.delete(
-                RecordEndEntry.KIND,
-                RecordEndEntry.formatName(script.cluster.getCatalog().get(QueryEntry.KIND, "q")));
-        script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(transaction));
+        script.discardRecordEnds();
         script.restartNodes();
         script.world.runFor(20 * SECOND);
         String lostNode = listReplicas().getFirst();

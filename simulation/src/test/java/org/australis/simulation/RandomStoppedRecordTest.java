@@ -84,7 +84,7 @@ class RandomStoppedRecordTest extends FailingQueryFixture {
         }
         CatalogSnapshot catalog = script.cluster.getCatalog();
         assertThat(catalog.list(QueryEntry.KIND).stream()
-                        .filter(version -> version.holdsInput(catalog))
+                        .filter(version -> version.holdsInput())
                         .count())
                 .as(description)
                 .isEqualTo(isDropped ? 0 : 1);

@@ -10,10 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.australis.catalog.ReplicatedCatalog;
-import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
-import org.australis.catalog.metadata.RepairStreamsEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.io.Capacities;
@@ -137,7 +134,6 @@ class RecomputedRecordTest {
         assertThat(readRecordToItsEnd().formatStableValues()).hasSize(30).isEqualTo(expectedValues);
         script.world.runFor(15 * SECOND);
         assertThat(listRepairs()).isEmpty();
-        assertThat(script.cluster.getCatalog().list(RepairStreamsEntry.KIND)).isEmpty();
     }
 
     @ParameterizedTest
@@ -504,12 +500,7 @@ class RecomputedRecordTest {
     /** Leaves the catalog as an earlier release does. */
     private void deleteRecordEnds() {
         script.world.runFor(15 * SECOND);
-        Transaction transaction = Transaction.create();
-        script.cluster
-                .getCatalog()
-                .list(QueryEntry.KIND)
-                .forEach(version -> transaction.delete(RecordEndEntry.KIND, RecordEndEntry.formatName(version)));
-        script.cluster.await(script.cluster.getNode("r1-n1").getCatalog().submit(transaction));
+        script.discardRecordEnds();
     }
 
     private void deleteCheckpoints() {

@@ -12,7 +12,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.client.RowBuffer;
 import org.australis.client.admin.AdminClient;
 import org.australis.client.source.SourceSender;
@@ -179,5 +181,31 @@ final class ScriptedCluster {
                 .isEmpty();
         return cluster.await((isHeld ? connectWithRestoreToken() : cluster.getAdmin()).releaseCluster())
                 .wasHeld();
+    }
+
+    /** Stores each ended version as a release did that stored no record ends. */
+    void discardRecordEnds() {
+        Transaction transaction = Transaction.create();
+        for (QueryEntry version : cluster.getCatalog().list(QueryEntry.KIND)) {
+            if (version.findRecordEnd() != null) {
+                transaction.put(
+                        QueryEntry.KIND,
+                        version.name(),
+                        new QueryEntry(
+                                version.id(),
+                                version.name(),
+                                version.sql(),
+                                version.plan(),
+                                version.keyColumns(),
+                                version.start(),
+                                version.settings(),
+                                new VersionState.Released(),
+                                version.scans(),
+                                version.stages(),
+                                version.span(),
+                                version.repair()));
+            }
+        }
+        cluster.await(cluster.getNode("r1-n1").getCatalog().submit(transaction));
     }
 }

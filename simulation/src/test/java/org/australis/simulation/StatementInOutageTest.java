@@ -6,8 +6,8 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.Objects;
 import org.australis.catalog.Transaction;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.ingest.store.PartitionStore;
@@ -67,7 +67,7 @@ class StatementInOutageTest {
 
         assertThat(reader.formatStableValues()).containsExactly("[1.0]");
         assertThat(reader.getFailure()).contains(expectedFailure);
-        assertThat(script.cluster.getCatalog().list(DrainEntry.KIND)).isEmpty();
+        assertThat(script.cluster.getCatalog().list(QueryEntry.KIND)).noneMatch(query -> query.findDrain() != null);
     }
 
     @ParameterizedTest

@@ -7,8 +7,8 @@ import static org.australis.simulation.ScriptedCluster.READINGS;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.catalog.placement.PlacedFragment;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.simulation.workload.Row;
@@ -194,7 +194,7 @@ class StoppedRecordTest extends FailingQueryFixture {
         listReplicas().forEach(this::eraseFragments);
 
         assertRecordEndsAfter(deliveredRows, "was dropped");
-        assertThat(script.cluster.getCatalog().list(DrainEntry.KIND)).isEmpty();
+        assertThat(script.cluster.getCatalog().list(QueryEntry.KIND)).noneMatch(query -> query.findDrain() != null);
     }
 
     @Test
@@ -206,15 +206,16 @@ class StoppedRecordTest extends FailingQueryFixture {
         script.world.getProcess(listReplicas().getLast()).crash();
         script.cluster.executeSql("DROP QUERY q");
         script.world.runFor(10 * SECOND);
-        assertThat(script.cluster.getCatalog().list(DrainEntry.KIND))
+        assertThat(script.cluster.getCatalog().list(QueryEntry.KIND))
                 .singleElement()
-                .matches(drain -> drain.end() >= nextSecond * SECOND);
+                .matches(query ->
+                        query.state() instanceof VersionState.Draining drain && drain.end() >= nextSecond * SECOND);
         for (String node : script.listNodeNames()) {
             script.world.getProcess(node).setCapacities(createCapacities(SMALL_HEAP_BYTES));
             eraseFragments(node);
         }
         script.world.runFor(60 * SECOND);
 
-        assertThat(script.cluster.getCatalog().list(DrainEntry.KIND)).isEmpty();
+        assertThat(script.cluster.getCatalog().list(QueryEntry.KIND)).noneMatch(query -> query.findDrain() != null);
     }
 }

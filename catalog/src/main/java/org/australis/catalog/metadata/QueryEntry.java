@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.migration.QueryEntryMigration;
 import org.australis.engine.plan.QueryPlan;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * is the age of input at which a fragment stops waiting for its other input.
  *
  * @param id never reused
- * @param retentionNanos how much event time of the record to keep, or {@code Timestamps.END}
- * @param dropped whether the query has been dropped without PURGE, so that only its record is served
  * @param span the part of the record that this version of the query produces
  * @param repair null unless this entry is in no record, and only computes a span for the replicas of another version
  */
@@ -26,27 +25,31 @@ public record QueryEntry(
         QueryPlan plan,
         List<Integer> keyColumns,
         long start,
-        long maxDelayNanos,
-        long retentionNanos,
-        boolean dropped,
+        QuerySettings settings,
+        VersionState state,
         List<ScanAssignment> scans,
         List<StageAssignment> stages,
         VersionSpan span,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Repair repair) {
-    public static final CatalogKind<QueryEntry> KIND = new CatalogKind<>("query", QueryEntry.class);
+    public static final CatalogKind<QueryEntry> KIND =
+            new CatalogKind<>("query", QueryEntry.class, false, new QueryEntryMigration());
 
-    private static final String REPAIR_MARKER = "@repair-";
+    public static final String REPAIR_MARKER = "@repair-";
 
-    /** {@code versionId} is the version whose replicas fetch the output of a repair. */
-    public record Repair(long versionId) {}
+    /**
+     * Identifies the version whose replicas fetch the output of a repair.
+     *
+     * @param streams null unless that version {@link #lacksStreamCounts lacks stream counts}
+     */
+    public record Repair(long versionId, @Nullable RepairStreams streams) {}
 
-    public QueryEntry {
-        // Catalog formats before 6 have the version only in the name.
-        int markerIndex = name.indexOf(REPAIR_MARKER);
-        if (repair == null && markerIndex >= 0) {
-            repair = new Repair(Long.parseLong(name, markerIndex + REPAIR_MARKER.length(), name.lastIndexOf('-'), 10));
-        }
-    }
+    /**
+     * The streams that a repair reads.
+     *
+     * @param streamCounts as in {@link VersionState.Ended}
+     * @param isTrial whether the repair only tests these counts, so that no replica may copy its output
+     */
+    public record RepairStreams(List<Integer> streamCounts, boolean isTrial) {}
 
     /** Creates the first version of a query. */
     public QueryEntry(
@@ -56,9 +59,7 @@ public record QueryEntry(
             QueryPlan plan,
             List<Integer> keyColumns,
             long start,
-            long maxDelayNanos,
-            long retentionNanos,
-            boolean dropped,
+            QuerySettings settings,
             List<ScanAssignment> scans,
             List<StageAssignment> stages) {
         this(
@@ -68,13 +69,70 @@ public record QueryEntry(
                 plan,
                 keyColumns,
                 start,
-                maxDelayNanos,
-                retentionNanos,
-                dropped,
+                settings,
+                new VersionState.Running(),
                 scans,
                 stages,
                 VersionSpan.UNLIMITED,
                 null);
+    }
+
+    public long maxDelayNanos() {
+        return settings.maxDelayNanos();
+    }
+
+    public long retentionNanos() {
+        return settings.retentionNanos();
+    }
+
+    /** Returns whether this version has been dropped or has ended, so that it only completes and serves its record. */
+    public boolean dropped() {
+        return !(state instanceof VersionState.Running);
+    }
+
+    public VersionState.@Nullable Draining findDrain() {
+        return state instanceof VersionState.Draining drain ? drain : null;
+    }
+
+    public VersionState.@Nullable Ended findRecordEnd() {
+        return state instanceof VersionState.Ended recordEnd ? recordEnd : null;
+    }
+
+    /** Returns whether this version has released its input, and it is not stored which streams existed then. */
+    public boolean lacksStreamCounts() {
+        return state instanceof VersionState.Ended recordEnd
+                ? recordEnd.streamCounts().contains(0)
+                : !holdsInput();
+    }
+
+    /** Returns whether the record of this dropped version ends where it had failed before the drop. */
+    public boolean hasFailedBeforeDrop() {
+        return (state instanceof VersionState.Draining drain && drain.endsAtFailure())
+                || (state instanceof VersionState.Ended recordEnd && recordEnd.endsAtFailure());
+    }
+
+    /** Returns whether this version failed in its drain, before the time up to which it may have delivered output. */
+    public boolean hasIncompleteDrain() {
+        return state instanceof VersionState.Ended recordEnd && recordEnd.end() < recordEnd.maxEnd();
+    }
+
+    /** Returns this version in {@code snapshot}, also if it has been replaced since, or null if it has been deleted. */
+    public @Nullable QueryEntry findCurrent(CatalogSnapshot snapshot) {
+        return findVersion(snapshot, id);
+    }
+
+    /** Returns the version or repair of this query that has {@code versionId}. */
+    @Nullable
+    QueryEntry findVersion(CatalogSnapshot snapshot, long versionId) {
+        String queryName = resolveQueryName();
+        return Stream.of(name, queryName, queryName + "@" + versionId)
+                .map(candidateName -> snapshot.find(KIND, candidateName))
+                .filter(entry -> entry != null && entry.id == versionId)
+                .findFirst()
+                .or(() -> snapshot.list(KIND).stream()
+                        .filter(entry -> entry.id == versionId)
+                        .findFirst())
+                .orElse(null);
     }
 
     /** Returns the replaced versions of this query, oldest first, and then this one. */
@@ -88,24 +146,26 @@ public record QueryEntry(
 
     /** Returns this version with its output ending at {@code boundary}, under a name that no statement can create. */
     public QueryEntry markReplaced(long boundary) {
-        return new QueryEntry(
-                id,
+        return copyVersion(
                 name + "@" + id,
-                sql,
-                plan,
-                keyColumns,
                 start,
-                maxDelayNanos,
-                retentionNanos,
-                dropped,
+                state,
                 scans,
                 stages,
-                new VersionSpan(span.predecessor(), span.inputFrom(), span.from(), boundary, span.isRecomputed()),
-                repair);
+                new VersionSpan(span.predecessor(), span.inputFrom(), span.from(), boundary, span.isRecomputed()));
     }
 
     public boolean isRepair() {
         return repair != null;
+    }
+
+    public @Nullable RepairStreams findRepairStreams() {
+        return repair == null ? null : repair.streams();
+    }
+
+    public boolean isTrialRepair() {
+        RepairStreams streams = findRepairStreams();
+        return streams != null && streams.isTrial();
     }
 
     /** Returns whether this repair continues a failed version with other SQL. Nothing else can compute its span, so it is kept. */
@@ -123,14 +183,14 @@ public record QueryEntry(
     /** Returns the repairs that continue this version, and have not reached the end of its span. */
     public List<QueryEntry> listUnfinishedContinuations(CatalogSnapshot snapshot) {
         return listRepairs(snapshot).stream()
-                .filter(entry -> entry.continuesFailedVersion() && !entry.dropped)
+                .filter(entry -> entry.continuesFailedVersion() && !entry.dropped())
                 .toList();
     }
 
     /** Returns {@link #listVersions}, with each unfinished continuation instead of the version that it continues. */
     public List<QueryEntry> listProducers(CatalogSnapshot snapshot) {
         return listVersions(snapshot).stream()
-                .map(version -> version.id == id || !version.dropped
+                .map(version -> version.id == id || !version.dropped()
                         ? version
                         : version.listUnfinishedContinuations(snapshot).stream()
                                 .findFirst()
@@ -143,8 +203,27 @@ public record QueryEntry(
         return name.replaceFirst("@.*", "");
     }
 
-    public String formatRepairName(long repairId) {
-        return resolveQueryName() + REPAIR_MARKER + id + "-" + repairId;
+    /** Returns a running repair of {@code version} that has the SQL, plan, start and placement of this entry. */
+    public QueryEntry createRepair(
+            long repairId, QueryEntry version, VersionSpan repairSpan, @Nullable RepairStreams streams) {
+        return new QueryEntry(
+                repairId,
+                version.resolveQueryName() + REPAIR_MARKER + version.id + "-" + repairId,
+                sql,
+                plan,
+                keyColumns,
+                start,
+                settings.withUnlimitedRetention(),
+                new VersionState.Running(),
+                scans,
+                stages,
+                repairSpan,
+                new Repair(version.id, streams));
+    }
+
+    /** Returns an unlimited running version with {@code nextPlan}, and with the SQL, settings, start and placement of this one. */
+    public QueryEntry createSuccessor(long successorId, QueryPlan nextPlan) {
+        return new QueryEntry(successorId, name, sql, nextPlan, keyColumns, start, settings, scans, stages);
     }
 
     /** Returns the time from which subscribers read the last stage. */
@@ -163,80 +242,68 @@ public record QueryEntry(
     }
 
     /** Returns whether this version may still compute output. */
-    public boolean holdsInput(CatalogSnapshot snapshot) {
-        return !dropped || DrainEntry.find(snapshot, this) != null;
+    public boolean holdsInput() {
+        return state instanceof VersionState.Running || state instanceof VersionState.Draining;
     }
 
     /** After its drain, a dropped query keeps only its last stage, which holds the record. */
-    public int findFirstHostedStage(CatalogSnapshot snapshot) {
-        return holdsInput(snapshot) ? 0 : stages.size() - 1;
+    public int findFirstHostedStage() {
+        return holdsInput() ? 0 : stages.size() - 1;
     }
 
     public QueryEntry withScans(List<ScanAssignment> nextScans) {
+        return copyVersion(name, start, state, nextScans, stages, span);
+    }
+
+    public QueryEntry withStages(List<StageAssignment> nextStages) {
+        return copyVersion(name, start, state, scans, nextStages, span);
+    }
+
+    public QueryEntry withStart(long nextStart) {
+        return copyVersion(name, nextStart, state, scans, stages, span);
+    }
+
+    public QueryEntry withSpan(VersionSpan nextSpan) {
+        return copyVersion(name, start, state, scans, stages, nextSpan);
+    }
+
+    /** Throws {@link IllegalStateException} unless the current state {@link VersionState#allowsTransition allows} {@code nextState}. */
+    public QueryEntry withState(VersionState nextState) {
+        if (!state.allowsTransition(nextState)) {
+            throw new IllegalStateException("query " + name + " cannot change from " + state + " to " + nextState);
+        }
+        return copyVersion(name, start, nextState, scans, stages, span);
+    }
+
+    /** Returns the state in which the record ends at {@code end} or with the span, and has read the streams of {@code snapshot}. */
+    public VersionState.Ended createRecordEnd(CatalogSnapshot snapshot, long end) {
+        long spanEnd = Math.min(end, span.to());
+        List<Integer> streamCounts = plan.scans().stream()
+                .map(scan ->
+                        snapshot.get(TableEntry.KIND, scan.table()).streams().size())
+                .toList();
+        return new VersionState.Ended(spanEnd, spanEnd, streamCounts, false);
+    }
+
+    private QueryEntry copyVersion(
+            String nextName,
+            long nextStart,
+            VersionState nextState,
+            List<ScanAssignment> nextScans,
+            List<StageAssignment> nextStages,
+            VersionSpan nextSpan) {
         return new QueryEntry(
                 id,
-                name,
+                nextName,
                 sql,
                 plan,
                 keyColumns,
-                start,
-                maxDelayNanos,
-                retentionNanos,
-                dropped,
+                nextStart,
+                settings,
+                nextState,
                 nextScans,
-                stages,
-                span,
-                repair);
-    }
-
-    public QueryEntry withStart(long newStart) {
-        return new QueryEntry(
-                id,
-                name,
-                sql,
-                plan,
-                keyColumns,
-                newStart,
-                maxDelayNanos,
-                retentionNanos,
-                dropped,
-                scans,
-                stages,
-                span,
-                repair);
-    }
-
-    public QueryEntry withSpan(VersionSpan newSpan) {
-        return new QueryEntry(
-                id,
-                name,
-                sql,
-                plan,
-                keyColumns,
-                start,
-                maxDelayNanos,
-                retentionNanos,
-                dropped,
-                scans,
-                stages,
-                newSpan,
-                repair);
-    }
-
-    public QueryEntry markDropped() {
-        return new QueryEntry(
-                id,
-                name,
-                sql,
-                plan,
-                keyColumns,
-                start,
-                maxDelayNanos,
-                retentionNanos,
-                true,
-                scans,
-                stages,
-                span,
+                nextStages,
+                nextSpan,
                 repair);
     }
 
@@ -251,20 +318,7 @@ public record QueryEntry(
         replicasByPartition.set(partition, replicas);
         List<StageAssignment> nextStages = new ArrayList<>(stages);
         nextStages.set(stage, stages.get(stage).withReplicas(replicasByPartition));
-        return new QueryEntry(
-                id,
-                name,
-                sql,
-                plan,
-                keyColumns,
-                start,
-                maxDelayNanos,
-                retentionNanos,
-                dropped,
-                scans,
-                nextStages,
-                span,
-                repair);
+        return withStages(nextStages);
     }
 
     /** Returns the replicas of the last stage. */

@@ -89,8 +89,9 @@ public record QueryStreams(List<Scan> scans) {
         if (repair == null || query.continuesFailedVersion()) {
             return null;
         }
-        RepairStreamsEntry repairStreams = RepairStreamsEntry.find(snapshot, query);
-        RecordEndEntry recordEnd = RecordEndEntry.findByVersionId(snapshot, repair.versionId());
+        QueryEntry.RepairStreams repairStreams = repair.streams();
+        QueryEntry version = query.findVersion(snapshot, repair.versionId());
+        VersionState.Ended recordEnd = version == null ? null : version.findRecordEnd();
         List<Integer> streamCounts = repairStreams != null
                 ? repairStreams.streamCounts()
                 : recordEnd != null ? recordEnd.streamCounts() : null;

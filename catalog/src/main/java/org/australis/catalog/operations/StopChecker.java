@@ -9,10 +9,10 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.catalog.placement.PlacedFragment;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
@@ -96,19 +96,18 @@ record StopChecker(
                 .mapToLong(scan -> TrimLimitEntry.findLimit(snapshot, scan.table()))
                 .reduce(Timestamps.BEGINNING, Math::max);
         long inputStart = fragment.computeInputStart(
-                snapshot,
                 table -> TrimLimitEntry.findLimit(snapshot, table),
                 producer -> listStatuses(producer, streamSurvivors(producer.listReplicas())));
         return listStatuses(fragment, streamSurvivors(fragment.listReplicas())).stream()
                 .filter(survivor -> haveStoppedReplicasAnswered
-                        || (fragment.canReplaceSilentReplica(snapshot, survivor, inputStart) && !lacksInput(survivor)))
-                .anyMatch(survivor -> hasWholeOutput(snapshot, fragment.query(), survivor)
+                        || (fragment.canReplaceSilentReplica(survivor, inputStart) && !lacksInput(survivor)))
+                .anyMatch(survivor -> hasWholeOutput(fragment.query(), survivor)
                         || earlierStatuses.stream().allMatch(earlier -> hasReached(survivor, earlier, trimLimit)));
     }
 
     /** A replica whose syncs hang does not learn of its version's end, and so reports frontiers beyond it. */
-    private static boolean hasWholeOutput(CatalogSnapshot snapshot, QueryEntry version, FragmentStatus survivor) {
-        DrainEntry drain = DrainEntry.find(snapshot, version);
+    private static boolean hasWholeOutput(QueryEntry version, FragmentStatus survivor) {
+        VersionState.Draining drain = version.findDrain();
         long end = Math.min(version.span().to(), drain != null && drain.isEndFinal() ? drain.end() : Timestamps.END);
         return !survivor.hasUnresolvedDamage() && end != Timestamps.END && survivor.checkpointTime() >= end;
     }

@@ -6,8 +6,8 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
@@ -69,7 +69,7 @@ record EvictionChecker(
     private boolean needsNoOtherCopy(String evictedNode, long start, long checkpointTime) {
         QueryEntry query = fragment.query();
         QueryFailures failures = QueryFailures.read(snapshot, query);
-        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, query);
+        VersionState.Ended recordEnd = query.findRecordEnd();
         long outputEnd =
                 recordEnd != null ? recordEnd.end() : Math.min(query.span().to(), failures.findFailedFrontier());
         return Math.max(checkpointTime, query.computeRecordStart()) >= outputEnd
@@ -84,7 +84,7 @@ record EvictionChecker(
     }
 
     private boolean retainsAllInput(long start) {
-        return fragment.query().holdsInput(snapshot)
+        return fragment.query().holdsInput()
                 && fragment.query().plan().scans().stream()
                         .allMatch(scan -> TrimLimitEntry.findLimit(snapshot, scan.table()) <= start);
     }

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.ClusterStatus;
@@ -21,7 +21,7 @@ public record PlacedFragment(QueryEntry query, int stage, int partition) {
     public static List<PlacedFragment> listFragments(CatalogSnapshot snapshot) {
         List<PlacedFragment> fragments = new ArrayList<>();
         for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
-            for (int stage = query.findFirstHostedStage(snapshot);
+            for (int stage = query.findFirstHostedStage();
                     stage < query.stages().size();
                     stage++) {
                 for (int partition = 0;
@@ -63,7 +63,6 @@ public record PlacedFragment(QueryEntry query, int stage, int partition) {
      * @param statusFinder the statuses of the replicas of a producer that have answered
      */
     public long computeInputStart(
-            CatalogSnapshot snapshot,
             ToLongFunction<String> tableStarts,
             Function<PlacedFragment, List<ClusterStatus.FragmentStatus>> statusFinder) {
         LongStream scanStarts = getLookbacksByTable().entrySet().stream()
@@ -73,17 +72,16 @@ public record PlacedFragment(QueryEntry query, int stage, int partition) {
                 .mapToLong(producer -> statusFinder.apply(producer).stream()
                         .mapToLong(ClusterStatus.FragmentStatus::retainedFrom)
                         .max()
-                        .orElse(query.holdsInput(snapshot) ? Timestamps.END : Timestamps.BEGINNING));
+                        .orElse(query.holdsInput() ? Timestamps.END : Timestamps.BEGINNING));
         return LongStream.concat(scanStarts, producerStarts).reduce(Timestamps.BEGINNING, Math::max);
     }
 
     /** Returns whether the replica with {@code status} has all output that a silent one may have, or can compute it again. */
-    public boolean canReplaceSilentReplica(
-            CatalogSnapshot snapshot, ClusterStatus.FragmentStatus status, long inputStart) {
-        if (query.holdsInput(snapshot)) {
+    public boolean canReplaceSilentReplica(ClusterStatus.FragmentStatus status, long inputStart) {
+        if (query.holdsInput()) {
             return status.frontierFinal() || status.checkpointTime() >= inputStart;
         }
-        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, query);
+        VersionState.Ended recordEnd = query.findRecordEnd();
         return recordEnd == null
                 ? status.frontierFinal()
                 : Math.max(status.stableFrontier(), query.computeRecordStart()) >= recordEnd.end();

@@ -10,12 +10,13 @@ import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.DisplacementEntry;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReplacementEntry;
+import org.australis.catalog.metadata.VersionState;
+import org.australis.catalog.metadata.VersionState.Draining.Phase;
 import org.australis.core.config.ClusterConfig;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.jspecify.annotations.Nullable;
@@ -216,10 +217,12 @@ final class ReplacementPlanner {
 
     /** The evicted replica may have delivered more than the others, which learn of the eviction too late if they have stopped. */
     private void recordUnknownFrontier(QueryEntry query, ReplacementEntry entry) {
-        DrainEntry drain = DrainEntry.find(snapshot, query);
+        VersionState.Draining drain = query.findDrain();
         if (drain != null && !drain.isEndFinal()) {
-            transaction.requireUnchanged(snapshot, DrainEntry.KIND, drain.toName());
-            transaction.put(DrainEntry.KIND, drain.toName(), drain.withOpenEnd(drain.end(), true));
+            changedQueries.put(
+                    query.name(),
+                    Objects.requireNonNull(findQuery(query.name()))
+                            .withState(drain.withPhase(Phase.FENCING, drain.end())));
         }
         FailureEntry failure = QueryFailures.read(snapshot, query)
                 .findReplicaFailure(entry.stage(), entry.partition(), entry.newNode());
@@ -247,7 +250,7 @@ final class ReplacementPlanner {
 
     private @Nullable QueryEntry findHostedQuery(String name, long queryId, int stage) {
         QueryEntry query = findQuery(name);
-        return query != null && query.id() == queryId && stage >= query.findFirstHostedStage(snapshot) ? query : null;
+        return query != null && query.id() == queryId && stage >= query.findFirstHostedStage() ? query : null;
     }
 
     private @Nullable QueryEntry findQuery(String name) {

@@ -13,6 +13,7 @@ import org.australis.catalog.RingCluster;
 import org.australis.catalog.metadata.DisplacementEntry;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QuerySettings;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods;
@@ -45,9 +46,7 @@ class ReplicaReplacerTest {
                         PlacementFixture.createPlan(1, 1, null),
                         List.of(),
                         0,
-                        SECOND,
-                        Timestamps.END,
-                        false,
+                        QuerySettings.ofMaxDelay(SECOND),
                         List.of(new QueryEntry.ScanAssignment(SECOND, Long.MAX_VALUE)),
                         List.of(new QueryEntry.StageAssignment(SECOND, List.of(List.of(LOST_NODE, SURVIVOR))))));
         ring.startNodes(endpoint -> {

@@ -6,9 +6,10 @@ import org.australis.core.io.Storage;
 
 /** Every stored format. A node refuses to start on a file whose format is not in {@link #ALL}. */
 public final class FileFormats {
-    public static final FileFormat CATALOG_COPY = new FileFormat("ACAT", 6, 3);
+    /** In version 7, a query has its state and its settings in one entry; so too in {@link #RAFT_LOG}. */
+    public static final FileFormat CATALOG_COPY = new FileFormat("ACAT", 7, 3);
 
-    public static final FileFormat RAFT_LOG = new FileFormat("ARFT", 6, 3);
+    public static final FileFormat RAFT_LOG = new FileFormat("ARFT", 7, 3);
 
     /** In version 2, the record of an entry begins with its log index, and in version 3 also with the term before it. */
     public static final FileFormat INGEST_LOG = new FileFormat("AILG", 3, 1);

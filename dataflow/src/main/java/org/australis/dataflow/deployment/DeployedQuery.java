@@ -12,15 +12,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryStreams;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
-import org.australis.catalog.metadata.RepairStreamsEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
@@ -59,7 +57,7 @@ public final class DeployedQuery {
     private final Map<Integer, Selection> selections = new HashMap<>();
     private QueryEntry entry;
     private QueryFailures failures;
-    private @Nullable DrainEntry drain;
+
     private @Nullable QueryStreams streams;
     private long outputEnd = Timestamps.END;
 
@@ -98,7 +96,7 @@ public final class DeployedQuery {
         }
         entry = newEntry;
         failures = QueryFailures.read(catalog.getSnapshot(), newEntry);
-        drain = DrainEntry.find(catalog.getSnapshot(), newEntry);
+        VersionState.Draining drain = entry.findDrain();
         long dropEnd = drain == null ? Timestamps.BEGINNING : drain.end();
         outputEnd = Math.min(entry.span().to(), entry.dropped() ? dropEnd : failures.findFailedFrontier());
     }
@@ -109,7 +107,7 @@ public final class DeployedQuery {
 
     /** Returns whether the query may still have to compute output. A failed one does when it is resumed, replaced or dropped. */
     public boolean holdsInput() {
-        return !entry.dropped() || drain != null;
+        return entry.holdsInput();
     }
 
     public boolean isRunning() {
@@ -118,7 +116,7 @@ public final class DeployedQuery {
 
     /** Returns whether a dropped query's record may still be extended to the frontier of another replica. */
     public boolean isEndOpen() {
-        return drain != null && !drain.isEndFinal();
+        return entry.state() instanceof VersionState.Draining drain && !drain.isEndFinal();
     }
 
     /** Returns the time beyond which a stage computes no stable output. */
@@ -128,14 +126,14 @@ public final class DeployedQuery {
 
     /** Returns the end of the record if the version has released its input and the catalog has that end; otherwise {@code BEGINNING}. */
     public long findReleasedEnd() {
-        RecordEndEntry recordEnd = holdsInput() ? null : RecordEndEntry.find(catalog.getSnapshot(), entry);
+        VersionState.Ended recordEnd = entry.findRecordEnd();
         return recordEnd == null ? Timestamps.BEGINNING : recordEnd.end();
     }
 
     /** Returns whether an earlier version may still extend its record, which subscribers read before this one's. */
     public boolean hasUnfinishedPredecessor() {
         return entry.listProducers(catalog.getSnapshot()).stream()
-                .anyMatch(version -> version.id() != entry.id() && version.holdsInput(catalog.getSnapshot()));
+                .anyMatch(version -> version.id() != entry.id() && version.holdsInput());
     }
 
     /** Returns whether other SQL still fills the record, so that the end of the log is no measure of its age. */
@@ -144,14 +142,14 @@ public final class DeployedQuery {
                 && !entry.listUnfinishedContinuations(catalog.getSnapshot()).isEmpty();
     }
 
-    /** See {@link RecordEndEntry#hasFailedBeforeDrop}. */
+    /** See {@link QueryEntry#hasFailedBeforeDrop}. */
     public boolean hasFailedBeforeDrop() {
-        return RecordEndEntry.hasFailedBeforeDrop(catalog.getSnapshot(), entry);
+        return entry.hasFailedBeforeDrop();
     }
 
-    /** See {@link RecordEndEntry#hasIncompleteDrain}. */
+    /** See {@link QueryEntry#hasIncompleteDrain}. */
     public boolean hasIncompleteDrain() {
-        return RecordEndEntry.hasIncompleteDrain(catalog.getSnapshot(), entry);
+        return entry.hasIncompleteDrain();
     }
 
     /** Returns whether this version is replaced, and the drain of it or of a later version has no final end yet. */
@@ -159,7 +157,7 @@ public final class DeployedQuery {
         return entry.span().to() != Timestamps.END
                 && (isEndOpen()
                         || listSuccessors().stream()
-                                .map(version -> DrainEntry.find(catalog.getSnapshot(), version))
+                                .map(QueryEntry::findDrain)
                                 .anyMatch(laterDrain -> laterDrain != null && !laterDrain.isEndFinal()));
     }
 
@@ -170,11 +168,11 @@ public final class DeployedQuery {
     }
 
     private boolean hasEmptyRecord(QueryEntry version) {
-        DrainEntry versionDrain = DrainEntry.find(catalog.getSnapshot(), version);
+        VersionState.Draining versionDrain = version.findDrain();
         if (versionDrain != null) {
             return versionDrain.end() <= version.computeRecordStart();
         }
-        RecordEndEntry recordEnd = RecordEndEntry.find(catalog.getSnapshot(), version);
+        VersionState.Ended recordEnd = version.findRecordEnd();
         return recordEnd != null && recordEnd.maxEnd() <= version.computeRecordStart();
     }
 
@@ -193,7 +191,7 @@ public final class DeployedQuery {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         if (!repairsSnapshot.refersTo(snapshot)) {
             repairs = entry.listRepairs(snapshot).stream()
-                    .filter(repair -> !RepairStreamsEntry.isTrialRepair(snapshot, repair))
+                    .filter(repair -> !repair.isTrialRepair())
                     .toList();
             repairsSnapshot = new WeakReference<>(snapshot);
         }
@@ -220,7 +218,7 @@ public final class DeployedQuery {
     }
 
     public int findFirstHostedStage() {
-        return entry.findFirstHostedStage(catalog.getSnapshot());
+        return entry.findFirstHostedStage();
     }
 
     public QueryPlan.Scan getScan(int scan) {

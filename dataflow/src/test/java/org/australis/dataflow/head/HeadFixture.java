@@ -17,6 +17,7 @@ import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QuerySettings;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowOrder;
@@ -28,7 +29,6 @@ import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.TimeGrid;
-import org.australis.core.time.Timestamps;
 import org.australis.dataflow.chain.PlanFragment;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.feed.Feed;
@@ -331,9 +331,7 @@ public final class HeadFixture implements StageOutput {
                 plan,
                 List.of(),
                 0,
-                3 * SECOND,
-                Timestamps.END,
-                false,
+                QuerySettings.ofMaxDelay(3 * SECOND),
                 List.of(new QueryEntry.ScanAssignment(DEADLINE_NANOS, Long.MAX_VALUE)),
                 List.of(new QueryEntry.StageAssignment(DEADLINE_NANOS, List.of(List.of("node")))));
         return new DeployedQuery(catalog, entry, capacities, () -> false);

@@ -5,12 +5,12 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 
@@ -75,7 +75,7 @@ public record FencedQuery(CatalogSnapshot snapshot, QueryEntry query, QueryStrea
         if (check == null || !check.awaitsEventStream()) {
             return Timestamps.END;
         }
-        DrainEntry drain = DrainEntry.find(snapshot, query);
+        VersionState.Draining drain = query.findDrain();
         return streamScans(false)
                 .mapToLong(scan -> {
                     TableFence fence = getFence(scan, fencesByTable);

@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
@@ -71,7 +70,7 @@ final class TableReaders {
     /** Returns the queries that scan {@code table} and may still compute output. */
     static List<QueryEntry> listQueries(CatalogSnapshot snapshot, String table) {
         return snapshot.list(QueryEntry.KIND).stream()
-                .filter(query -> (!query.dropped() || DrainEntry.find(snapshot, query) != null)
+                .filter(query -> query.holdsInput()
                         && query.plan().scans().stream()
                                 .anyMatch(scan -> scan.table().equals(table)))
                 .toList();

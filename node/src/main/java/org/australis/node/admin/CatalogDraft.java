@@ -13,6 +13,7 @@ import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReleasedNameEntry;
 import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
@@ -62,6 +63,11 @@ final class CatalogDraft implements SqlCatalog {
             CatalogLimits.checkNewEntry(Objects.requireNonNull(state.apply(change)), kind, name);
         }
         applyChange(kind, name, change);
+    }
+
+    /** Puts an existing {@code version} in {@code nextState}. */
+    void putState(QueryEntry version, VersionState nextState) {
+        putEntry(QueryEntry.KIND, version.name(), version.withState(nextState));
     }
 
     /** Puts a small entry that belongs to one just put. It checks no limit, so that the statement applies completely. */

@@ -5,8 +5,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.VersionState;
+import org.australis.catalog.metadata.VersionState.Draining.Phase;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
@@ -87,12 +88,10 @@ public final class DrainFencer {
         }
         return QueryFence.editAtFence(endpoint, catalog, draft, versions, fence -> {
             for (QueryEntry version : versions) {
-                DrainEntry drain = Objects.requireNonNull(DrainEntry.find(snapshot, version));
+                VersionState.Draining drain = Objects.requireNonNull(version.findDrain());
                 long limit = computeDrainEnd(snapshot, version, fence);
-                draft.putEntry(
-                        DrainEntry.KIND,
-                        drain.toName(),
-                        drain.withFinalEnd(Math.max(drain.end(), Math.min(limit, drain.resolveMaxEnd()))));
+                draft.putState(
+                        version, drain.withPhase(Phase.FINAL, Math.max(drain.end(), Math.min(limit, drain.maxEnd()))));
             }
             return true;
         });
@@ -110,7 +109,7 @@ public final class DrainFencer {
     private static List<QueryEntry> listPendingVersions(CatalogSnapshot snapshot) {
         return snapshot.list(QueryEntry.KIND).stream()
                 .filter(version -> {
-                    DrainEntry drain = DrainEntry.find(snapshot, version);
+                    VersionState.Draining drain = version.findDrain();
                     return drain != null && drain.needsFence();
                 })
                 .toList();

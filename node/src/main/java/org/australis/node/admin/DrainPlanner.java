@@ -2,26 +2,24 @@ package org.australis.node.admin;
 
 import java.util.List;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.Transaction;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
+import org.australis.catalog.metadata.VersionState;
+import org.australis.catalog.metadata.VersionState.Draining.Phase;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 
-/** Advances the {@link DrainEntry} of a dropped query by what the replicas of its record report. */
+/** Advances the drain of a dropped query by what the replicas of its record report. */
 final class DrainPlanner {
     private DrainPlanner() {}
 
-    /** Adds the next change to {@code transaction}. {@code outputs} has the replicas that have answered. {@code isDropOld} is whether
+    /** Returns the next state. {@code outputs} has the replicas that have answered. {@code isDropOld} is whether
      * each has had a whole round to learn of the drop. */
-    static void planChange(
+    static VersionState planState(
             CatalogSnapshot snapshot,
             QueryEntry version,
-            DrainEntry drain,
+            VersionState.Draining drain,
             List<FragmentStatus> outputs,
-            boolean isDropOld,
-            Transaction transaction) {
+            boolean isDropOld) {
         boolean haveAllAnswered = outputs.size() == version.listOutputNodes().size();
         // Replicas that fail or have lost their input finish before the end. RESUME tries the rest again.
         boolean haveAllFinished = haveAllAnswered && outputs.stream().allMatch(FragmentStatus::finished);
@@ -34,23 +32,18 @@ final class DrainPlanner {
                 || outputs.stream().anyMatch(output -> !output.frontierFinal() || (isDropOld && !output.dropped()));
         boolean isEndFinal = drain.isEndFinal()
                 || haveAllFinished
-                || end >= Math.min(version.span().to(), drain.resolveMaxEnd())
+                || end >= Math.min(version.span().to(), drain.maxEnd())
                 || (haveAllStopped && !needsFence);
-        DrainEntry next = isEndFinal ? drain.withFinalEnd(end) : drain.withOpenEnd(end, needsFence);
+
         if (isEndFinal
                 && haveAllStopped
                 && outputs.stream()
                         .allMatch(output -> isDurable(version, output, haveAllFinished ? reportedEnd : end))) {
-            transaction.delete(DrainEntry.KIND, drain.toName());
-            transaction.put(
-                    RecordEndEntry.KIND,
-                    RecordEndEntry.formatName(version),
-                    RecordEndEntry.create(snapshot, version, end)
-                            .withEndAtFailure(drain.endsAtFailure())
-                            .withEnd(Math.max(reportedEnd, version.computeRecordStart())));
-        } else if (!next.equals(drain)) {
-            transaction.put(DrainEntry.KIND, drain.toName(), next);
+            return version.createRecordEnd(snapshot, end)
+                    .withEndAtFailure(drain.endsAtFailure())
+                    .withEnd(Math.max(reportedEnd, version.computeRecordStart()));
         }
+        return drain.withPhase(isEndFinal ? Phase.FINAL : needsFence ? Phase.FENCING : Phase.REPORTING, end);
     }
 
     /** Returns whether a replica's record is durable up to {@code end}. */

@@ -25,7 +25,7 @@ final class FeedLimit {
             return;
         }
         for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
-            if (query.holdsInput(snapshot) && !query.name().equals(name)) {
+            if (query.holdsInput() && !query.name().equals(name)) {
                 countFeeds(query.plan(), query.stages())
                         .forEach((node, count) -> countsByNode.computeIfPresent(node, (_, total) -> total + count));
             }

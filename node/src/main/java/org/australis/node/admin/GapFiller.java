@@ -5,11 +5,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryStreams;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.catalog.placement.NodeProbe;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
@@ -34,7 +33,7 @@ final class GapFiller {
 
     /** Returns whether {@code version} has ended before its boundary for lack of input, a later one has output, and no input of the gap has expired. */
     static boolean hasGap(CatalogSnapshot snapshot, QueryEntry version) {
-        RecordEndEntry recordEnd = version.dropped() ? RecordEndEntry.find(snapshot, version) : null;
+        VersionState.Ended recordEnd = version.findRecordEnd();
         QueryEntry latest = snapshot.find(QueryEntry.KIND, version.resolveQueryName());
         return recordEnd != null
                 && latest != null
@@ -43,14 +42,14 @@ final class GapFiller {
                 && recordEnd.end() >= recordEnd.maxEnd()
                 && recordEnd.maxEnd() < version.span().to()
                 && latest.listVersions(snapshot).stream()
-                        .anyMatch(later -> later.id() > version.id() && hasOutput(snapshot, later))
+                        .anyMatch(later -> later.id() > version.id() && hasOutput(later))
                 && RecordRecomputer.findEarliestTime(snapshot, version)
                         <= Math.max(recordEnd.end(), version.computeRecordStart());
     }
 
     /** Begins the repair if {@code version} has a gap whose input is complete, and returns whether it has. */
     CompletableFuture<Boolean> tryFillGap(CatalogSnapshot snapshot, QueryEntry version) {
-        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
+        VersionState.Ended recordEnd = version.findRecordEnd();
         if (recordEnd == null || !hasGap(snapshot, version)) {
             return CompletableFuture.completedFuture(false);
         }
@@ -72,16 +71,13 @@ final class GapFiller {
     }
 
     /** The replicas would ask for the repair only once all have answered, and nothing would hold its input until then. */
-    private static boolean putRepair(CatalogDraft draft, QueryEntry version, RecordEndEntry recordEnd) {
-        if (!recordEnd.equals(RecordEndEntry.find(draft.getSnapshot(), version))
-                || !hasGap(draft.getSnapshot(), version)) {
+    private static boolean putRepair(CatalogDraft draft, QueryEntry version, VersionState.Ended recordEnd) {
+        QueryEntry current = version.findCurrent(draft.getSnapshot());
+        if (current == null || !recordEnd.equals(current.state()) || !hasGap(draft.getSnapshot(), current)) {
             return false;
         }
-        long boundary = version.span().to();
-        draft.putEntry(
-                RecordEndEntry.KIND,
-                RecordEndEntry.formatName(version),
-                new RecordEndEntry(boundary, boundary, recordEnd.streamCounts(), false));
+        long boundary = current.span().to();
+        draft.putState(current, new VersionState.Ended(boundary, boundary, recordEnd.streamCounts(), false));
         RecordRecomputer.putRepair(draft, version, new Span(recordEnd.end(), boundary));
         return true;
     }
@@ -97,9 +93,9 @@ final class GapFiller {
                 .exceptionally(_ -> Timestamps.BEGINNING);
     }
 
-    private static boolean hasOutput(CatalogSnapshot snapshot, QueryEntry version) {
-        DrainEntry drain = DrainEntry.find(snapshot, version);
-        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
+    private static boolean hasOutput(QueryEntry version) {
+        VersionState.Draining drain = version.findDrain();
+        VersionState.Ended recordEnd = version.findRecordEnd();
         long end = drain != null ? drain.end() : recordEnd != null ? recordEnd.end() : Timestamps.BEGINNING;
         return Math.min(end, version.span().to()) > version.computeRecordStart();
     }

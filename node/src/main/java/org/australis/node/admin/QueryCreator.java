@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.QuerySettings;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.catalog.placement.PlacementOptions;
@@ -110,12 +111,14 @@ final class QueryCreator {
                     plan,
                     keyColumns,
                     start,
-                    options.maxDelayNanos(),
-                    options.retentionNanos(),
-                    false,
+                    createSettings(options),
                     assignment.scans(),
                     assignment.stages());
         });
+    }
+
+    private static QuerySettings createSettings(QueryOptions options) {
+        return new QuerySettings(options.maxDelayNanos(), options.retentionNanos(), options.declaredOptions());
     }
 
     /** Describes the query as it would be created now. */

@@ -9,7 +9,6 @@ import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.catalog.placement.NodeProbe;
@@ -81,7 +80,7 @@ public final class QueryRecoverer {
         }
         if (version.span().to() != Timestamps.END || version.isRepair()) {
             putRecordEnd(draft, version, Timestamps.END);
-            draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped());
+
             return CompletableFuture.completedFuture(true);
         }
         return RecordReplicas.fetchStatuses(version, statusFetcher).thenApply(outputs -> {
@@ -117,9 +116,9 @@ public final class QueryRecoverer {
                     entry.withCause(FailureEntry.Cause.STATE_UNRECOVERABLE, reason)));
             return;
         }
-        long boundary = VersionPlanner.putVersions(
-                draft, version.markDropped(), createSuccessor(draft, version, earliestStart), recordEnd);
-        putRecordEnd(draft, version, boundary);
+        long boundary =
+                VersionPlanner.putVersions(draft, version, createSuccessor(draft, version, earliestStart), recordEnd);
+        putRecordEnd(draft, version.markReplaced(boundary), boundary);
         LOG.warn(
                 "Recomputing query {} from {}, after the loss of a stage's state",
                 version.name(),
@@ -127,28 +126,16 @@ public final class QueryRecoverer {
     }
 
     static void putRecordEnd(CatalogDraft draft, QueryEntry version, long end) {
-        draft.putCompanionEntry(
-                RecordEndEntry.KIND,
-                RecordEndEntry.formatName(version),
-                RecordEndEntry.create(draft.getSnapshot(), version, end).withEndAtFailure(version.isRepair()));
+        draft.putState(
+                version, version.createRecordEnd(draft.getSnapshot(), end).withEndAtFailure(version.isRepair()));
     }
 
     /** Returns a candidate for {@link VersionPlanner#putVersions} with the plan and placement of {@code version}. */
     private static QueryEntry createSuccessor(CatalogDraft draft, QueryEntry version, long earliestStart) {
-        return new QueryEntry(
-                draft.allocateQueryId(),
-                version.name(),
-                version.sql(),
-                version.plan(),
-                version.keyColumns(),
-                earliestStart,
-                version.maxDelayNanos(),
-                version.retentionNanos(),
-                false,
-                version.scans(),
-                removeAddedReplicas(draft.getSnapshot(), version).stages(),
-                new VersionSpan("", Timestamps.BEGINNING, Timestamps.BEGINNING, Timestamps.END, true),
-                null);
+        return removeAddedReplicas(draft.getSnapshot(), version)
+                .createSuccessor(draft.allocateQueryId(), version.plan())
+                .withStart(earliestStart)
+                .withSpan(new VersionSpan("", Timestamps.BEGINNING, Timestamps.BEGINNING, Timestamps.END, true));
     }
 
     /** Returns the version without the extra replicas of its unfinished replacements. */

@@ -217,21 +217,12 @@ final class QueryReplacer {
 
     /** Continues a version that has not failed with {@code plan}, which has the same scans and stages. Returns the boundary. */
     CompletableFuture<Long> replacePlan(QueryEntry oldVersion, QueryPlan plan, CatalogDraft draft) {
-        QueryEntry candidate = new QueryEntry(
-                draft.allocateQueryId(),
-                oldVersion.name(),
-                oldVersion.sql(),
-                plan,
-                oldVersion.keyColumns(),
-                resolveEarliestStart(draft, plan),
-                oldVersion.maxDelayNanos(),
-                oldVersion.retentionNanos(),
-                false,
-                oldVersion.scans().stream()
+        QueryEntry candidate = QueryRecoverer.removeAddedReplicas(draft.getSnapshot(), oldVersion)
+                .createSuccessor(draft.allocateQueryId(), plan)
+                .withStart(resolveEarliestStart(draft, plan))
+                .withScans(oldVersion.scans().stream()
                         .map(scan -> new QueryEntry.ScanAssignment(scan.deadlineNanos(), Long.MAX_VALUE))
-                        .toList(),
-                QueryRecoverer.removeAddedReplicas(draft.getSnapshot(), oldVersion)
-                        .stages());
+                        .toList());
         for (DisplacementEntry entry : draft.getSnapshot().list(DisplacementEntry.KIND)) {
             if (entry.queryId() == oldVersion.id()) {
                 DisplacementEntry inherited = new DisplacementEntry(

@@ -6,12 +6,11 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryStreams;
-import org.australis.catalog.metadata.RecordEndEntry;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.StopReason;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
@@ -50,9 +49,9 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
             long start = version.computeRecordStart();
             long time =
                     outputs.stream().mapToLong(FragmentStatus::stableFrontier).reduce(start, Math::max);
-            boolean precedesLaterOutput = isFinalEnd(snapshot, version, time)
+            boolean precedesLaterOutput = isFinalEnd(version, time)
                     && versions.subList(versions.indexOf(version) + 1, versions.size()).stream()
-                            .anyMatch(later -> hasOutput(snapshot, later, fragments));
+                            .anyMatch(later -> hasOutput(later, fragments));
             if (time < version.span().to() && !precedesLaterOutput) {
                 return new RecordFrontier(
                         time,
@@ -88,8 +87,7 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
         if (failure != null && failure.cause() != FailureEntry.Cause.STATE_LOST) {
             return failure.reason();
         }
-        return RecordEndEntry.hasFailedBeforeDrop(snapshot, version)
-                        || RecordEndEntry.hasIncompleteDrain(snapshot, version)
+        return version.hasFailedBeforeDrop() || version.hasIncompleteDrain()
                 ? StopReason.createDrop(StopReason.Kind.DROPPED_AFTER_FAILURE, version.resolveQueryName())
                         .message()
                 : "";
@@ -103,14 +101,14 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
     }
 
     /** Returns whether {@code version} is dropped, and its drain computes no output after {@code time}. */
-    private static boolean isFinalEnd(CatalogSnapshot snapshot, QueryEntry version, long time) {
-        DrainEntry drain = DrainEntry.find(snapshot, version);
-        return version.dropped() && (drain == null || time >= drain.resolveMaxEnd());
+    private static boolean isFinalEnd(QueryEntry version, long time) {
+        VersionState.Draining drain = version.findDrain();
+        return version.dropped() && (drain == null || time >= drain.maxEnd());
     }
 
-    private static boolean hasOutput(CatalogSnapshot snapshot, QueryEntry version, List<FragmentStatus> fragments) {
+    private static boolean hasOutput(QueryEntry version, List<FragmentStatus> fragments) {
         long start = version.computeRecordStart();
-        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
+        VersionState.Ended recordEnd = version.findRecordEnd();
         return (recordEnd != null && recordEnd.end() > start)
                 || listOutputs(version, fragments).stream()
                         .anyMatch(output ->
@@ -127,13 +125,13 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
         if (areAllFinal(version, outputs)) {
             return true;
         }
-        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
+        VersionState.Ended recordEnd = version.findRecordEnd();
         if (recordEnd != null) {
             return time >= recordEnd.end();
         }
         // A drain that has not failed may still compute delivered output again.
         if (outputs.stream().allMatch(FragmentStatus::hasStopped)
-                && (DrainEntry.find(snapshot, version) == null
+                && (version.findDrain() == null
                         || !describeFailure(snapshot, version).isEmpty())) {
             return time > version.computeRecordStart()
                     || outputs.size() >= version.listOutputNodes().size();
@@ -153,7 +151,7 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
     /** Returns whether a replica that has not answered, and may run beyond a split, cannot have passed {@code outputs}. */
     private static boolean includesSilentOutput(
             CatalogSnapshot snapshot, QueryEntry version, Map<List<String>, Long> confirmedFrontiers, long time) {
-        DrainEntry drain = DrainEntry.find(snapshot, version);
+        VersionState.Draining drain = version.findDrain();
         return time >= QueryFailures.read(snapshot, version).findRecordEnd()
                 || (drain != null && drain.isEndFinal() && time >= drain.end())
                 || hasReachedInput(snapshot, version, confirmedFrontiers, time);

@@ -9,11 +9,10 @@ import java.util.function.Consumer;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
-import org.australis.catalog.metadata.RepairStreamsEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.catalog.metadata.VersionSpan;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
@@ -48,13 +47,13 @@ public final class RecordRecomputer implements LostRecordHandler {
 
     @Override
     public long requestRepair(QueryEntry version, Span lostSpan, StoredRecord stored) {
-        if (isLostRepair(catalog.getSnapshot(), version, lostSpan)) {
+        if (isLostRepair(version, lostSpan)) {
             // The replicas of the record then request another one.
             deleteRepair(version);
             return lostSpan.from();
         }
         Span span = findRecomputableSpan(new CatalogDraft(catalog.getSnapshot()), version, lostSpan);
-        if (span != null && !RecordEndEntry.lacksStreamCounts(catalog.getSnapshot(), version)) {
+        if (span != null && !version.lacksStreamCounts()) {
             tryCommit(version, draft -> putRepair(draft, version, lostSpan));
             return span.from();
         }
@@ -71,7 +70,10 @@ public final class RecordRecomputer implements LostRecordHandler {
                         tryCommit(
                                 version,
                                 draft -> putRepair(
-                                        draft, version, determinedSpan, new RepairStreamsEntry(streamCounts, false)));
+                                        draft,
+                                        version,
+                                        determinedSpan,
+                                        new QueryEntry.RepairStreams(streamCounts, false)));
                     }
                     return part.from();
                 }
@@ -88,10 +90,10 @@ public final class RecordRecomputer implements LostRecordHandler {
 
     /**
      * Returns whether {@code entry} is a recomputation that had finished, and whose result overlaps {@code lostSpan}. One that ends at
-     * {@code Timestamps.END} counts as finished, because {@link VersionCleaner} never gives it a {@link RecordEndEntry}.
+     * {@code Timestamps.END} counts as finished, because {@link VersionCleaner} never ends it.
      */
-    private static boolean isLostRepair(CatalogSnapshot snapshot, QueryEntry entry, Span lostSpan) {
-        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, entry);
+    private static boolean isLostRepair(QueryEntry entry, Span lostSpan) {
+        VersionState.Ended recordEnd = entry.findRecordEnd();
         return entry.isRepair()
                 && !entry.continuesFailedVersion()
                 && (recordEnd == null ? entry.span().to() == Timestamps.END : !recordEnd.endsAtFailure())
@@ -134,13 +136,16 @@ public final class RecordRecomputer implements LostRecordHandler {
     }
 
     private static void putRepair(
-            CatalogDraft draft, QueryEntry requestedVersion, Span lostSpan, @Nullable RepairStreamsEntry streams) {
+            CatalogDraft draft,
+            QueryEntry requestedVersion,
+            Span lostSpan,
+            QueryEntry.@Nullable RepairStreams streams) {
         QueryEntry version = draft.getSnapshot().find(QueryEntry.KIND, requestedVersion.name());
         if (version == null || version.id() != requestedVersion.id()) {
             return;
         }
         Span span = findRecomputableSpan(draft, version, lostSpan);
-        if (span != null && (streams != null || !RecordEndEntry.lacksStreamCounts(draft.getSnapshot(), version))) {
+        if (span != null && (streams != null || !version.lacksStreamCounts())) {
             putRepairEntries(draft, version, span, streams);
             LOG.warn("Recomputing {} of query {}, of which no replica has an intact copy", span, version.name());
         }
@@ -148,39 +153,33 @@ public final class RecordRecomputer implements LostRecordHandler {
 
     /** Puts a repair of exactly {@code span} and returns it. Without {@code streams}, it reads those that the catalog has for {@code version}. */
     static QueryEntry putRepairEntries(
-            CatalogDraft draft, QueryEntry version, Span span, @Nullable RepairStreamsEntry streams) {
+            CatalogDraft draft, QueryEntry version, Span span, QueryEntry.@Nullable RepairStreams streams) {
         version.plan().scans().forEach(scan -> draft.requireUnchanged(TrimLimitEntry.KIND, scan.table()));
         // A concurrent new stream can end the version, or start within the span.
         draft.requireUnchanged(QueryEntry.KIND, version.name());
         version.plan().scans().forEach(scan -> draft.requireUnchanged(TableEntry.KIND, scan.table()));
-        long id = draft.allocateQueryId();
+
         // The nodes of a released version's earlier stages may have been removed.
-        List<QueryEntry.StageAssignment> stages = version.holdsInput(draft.getSnapshot())
+        List<QueryEntry.StageAssignment> stages = version.holdsInput()
                 ? version.stages()
                 : version.stages().stream()
                         .map(stage -> new QueryEntry.StageAssignment(
                                 stage.deadlineNanos(),
                                 Collections.nCopies(stage.replicasByPartition().size(), version.listOutputNodes())))
                         .toList();
-        QueryEntry repair = new QueryEntry(
-                id,
-                version.formatRepairName(id),
-                version.sql(),
-                version.plan(),
-                version.keyColumns(),
-                version.start(),
-                version.maxDelayNanos(),
-                Timestamps.END,
-                false,
-                version.scans(),
-                stages,
-                new VersionSpan(
-                        "", VersionPlanner.computeInputFrom(version.plan(), span.from()), span.from(), span.to(), true),
-                new QueryEntry.Repair(version.id()));
+        QueryEntry repair = version.withStages(stages)
+                .createRepair(
+                        draft.allocateQueryId(),
+                        version,
+                        new VersionSpan(
+                                "",
+                                VersionPlanner.computeInputFrom(version.plan(), span.from()),
+                                span.from(),
+                                span.to(),
+                                true),
+                        streams);
         draft.putCompanionEntry(QueryEntry.KIND, repair.name(), repair);
-        if (streams != null) {
-            draft.putCompanionEntry(RepairStreamsEntry.KIND, RepairStreamsEntry.formatName(repair), streams);
-        }
+
         return repair;
     }
 
@@ -208,7 +207,7 @@ public final class RecordRecomputer implements LostRecordHandler {
         }
         SpanSet repairSpans = new SpanSet();
         version.listRepairs(draft.getSnapshot()).stream()
-                .filter(repair -> !RepairStreamsEntry.isTrialRepair(draft.getSnapshot(), repair))
+                .filter(repair -> !repair.isTrialRepair())
                 .forEach(repair ->
                         repairSpans.add(repair.span().from(), repair.span().to()));
         return repairSpans.findGaps(from, to).stream().findFirst().orElse(null);

@@ -3,7 +3,6 @@ package org.australis.node.admin;
 import java.util.List;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.time.Timestamps;
 
@@ -56,14 +55,9 @@ final class ScheduledVersions {
                 limitSpan(current, current.span().from(), boundary));
         QueryEntry cancelled = current;
         for (QueryEntry version : successors) {
-            cancelled = limitSpan(version, boundary, boundary)
-                    .withStart(current.start())
-                    .markDropped();
+            cancelled = limitSpan(version, boundary, boundary).withStart(current.start());
+            cancelled = cancelled.withState(cancelled.createRecordEnd(draft.getSnapshot(), Timestamps.BEGINNING));
             draft.putEntry(QueryEntry.KIND, cancelled.name(), cancelled);
-            draft.putCompanionEntry(
-                    RecordEndEntry.KIND,
-                    RecordEndEntry.formatName(cancelled),
-                    RecordEndEntry.create(draft.getSnapshot(), cancelled, Timestamps.BEGINNING));
         }
         return cancelled;
     }

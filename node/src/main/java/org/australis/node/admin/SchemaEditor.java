@@ -3,17 +3,17 @@ package org.australis.node.admin;
 import java.util.List;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.RestoreEntry;
 import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TableIdentityEntry;
+import org.australis.catalog.metadata.VersionState;
+import org.australis.catalog.metadata.VersionState.Draining.Phase;
 import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.AustralisException.Code;
@@ -102,10 +102,9 @@ final class SchemaEditor {
         int failureCount = 0;
         for (QueryEntry version : query.listVersions(draft.getSnapshot())) {
             failureCount += draft.deleteFailures(version);
-            RecordEndEntry recordEnd = RecordEndEntry.find(draft.getSnapshot(), version);
+            VersionState.Ended recordEnd = version.findRecordEnd();
             if (recordEnd != null && recordEnd.end() < recordEnd.maxEnd()) {
-                draft.putEntry(
-                        RecordEndEntry.KIND, RecordEndEntry.formatName(version), recordEnd.withEnd(recordEnd.maxEnd()));
+                draft.putState(version, recordEnd.withEnd(recordEnd.maxEnd()));
                 failureCount++;
             }
             failureCount += resumeRepairs(version);
@@ -152,11 +151,13 @@ final class SchemaEditor {
                 QueryFailures failures = QueryFailures.read(draft.getSnapshot(), version);
                 // Only a fence shows whether the input of a replaced version has reached its boundary.
                 boolean needsFence = version.id() != query.id() && failures.findQueryFailure() == null;
-                DrainEntry drain =
-                        new DrainEntry(version.id(), Timestamps.BEGINNING, false, needsFence, failures.findRecordEnd());
-                draft.putCompanionEntry(DrainEntry.KIND, drain.toName(), drain);
+                draft.putState(
+                        version,
+                        new VersionState.Draining(
+                                needsFence ? Phase.FENCING : Phase.REPORTING,
+                                Timestamps.BEGINNING,
+                                failures.findRecordEnd()));
             }
-            draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped());
         }
         return "dropped query " + drop.name() + "; its record is kept";
     }

@@ -4,9 +4,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.VersionState;
+import org.australis.catalog.metadata.VersionState.Draining.Phase;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.StreamAdministration;
@@ -43,11 +44,11 @@ record SkippedFailures(Map<Long, Long> inputTimesByVersionId) {
                     // Its replicas then request a recomputation of the rest of the span.
                     QueryRecoverer.putRecordEnd(draft, version, Timestamps.END);
                 } else {
-                    DrainEntry drain =
-                            new DrainEntry(version.id(), version.span().to(), true, false, Timestamps.END);
-                    draft.putCompanionEntry(DrainEntry.KIND, drain.toName(), drain);
+                    draft.putState(
+                            version,
+                            new VersionState.Draining(
+                                    Phase.FINAL, version.span().to(), Timestamps.END));
                 }
-                draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped());
             }
         }
     }

@@ -12,8 +12,6 @@ import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryStreams;
-import org.australis.catalog.metadata.RecordEndEntry;
-import org.australis.catalog.metadata.RepairStreamsEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Span;
@@ -256,10 +254,10 @@ final class StreamCountSearch {
     /** Returns no trial if the streams of {@code counts} allow no stable output. The replicas of a record share their trials. */
     private Optional<QueryEntry> findOrPutTrial(CatalogDraft draft, List<Integer> counts) {
         CatalogState snapshot = draft.getSnapshot();
-        RepairStreamsEntry streams = new RepairStreamsEntry(counts, true);
+        QueryEntry.RepairStreams streams = new QueryEntry.RepairStreams(counts, true);
         long end = stored.logSpan().to();
         Optional<QueryEntry> existingTrial = listTrials(snapshot).stream()
-                .filter(trial -> trial.span().to() == end && streams.equals(RepairStreamsEntry.find(snapshot, trial)))
+                .filter(trial -> trial.span().to() == end && streams.equals(trial.findRepairStreams()))
                 .findFirst();
         if (existingTrial.isPresent()) {
             return existingTrial;
@@ -280,13 +278,13 @@ final class StreamCountSearch {
     }
 
     private boolean hasFailed(QueryEntry trial) {
-        RecordEndEntry recordEnd = RecordEndEntry.find(catalog.getSnapshot(), trial);
-        return recordEnd != null && recordEnd.endsAtFailure();
+        QueryEntry current = trial.findCurrent(catalog.getSnapshot());
+        return current != null && current.hasFailedBeforeDrop();
     }
 
     private List<QueryEntry> listTrials(CatalogSnapshot snapshot) {
         return version.listRepairs(snapshot).stream()
-                .filter(repair -> RepairStreamsEntry.isTrialRepair(snapshot, repair))
+                .filter(repair -> repair.isTrialRepair())
                 .toList();
     }
 

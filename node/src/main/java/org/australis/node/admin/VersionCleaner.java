@@ -11,15 +11,15 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.CatalogState;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.Transaction;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.streams.PartitionCaller;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,7 +78,7 @@ public final class VersionCleaner {
             Futures.addCallbacks(
                     RecordReplicas.fetchStatuses(version, node -> statusesByNode.computeIfAbsent(node, statusFetcher))
                             .thenCompose(outputs -> cleanVersion(
-                                    snapshot, version, outputs, DrainEntry.find(earlierSnapshot, version) != null)),
+                                    snapshot, version, outputs, isDraining(version.findCurrent(earlierSnapshot)))),
                     _ -> {},
                     error -> LOG.debug("Cannot clean up query {}: {}", version.name(), error.getMessage()));
         }
@@ -86,14 +86,16 @@ public final class VersionCleaner {
         scheduleRound();
     }
 
+    private static boolean isDraining(@Nullable QueryEntry version) {
+        return version != null && version.findDrain() != null;
+    }
+
     private CompletableFuture<Boolean> cleanVersion(
             CatalogSnapshot snapshot, QueryEntry version, List<FragmentStatus> outputs, boolean isDropOld) {
         Transaction transaction = Transaction.create();
-        DrainEntry drain = DrainEntry.find(snapshot, version);
-        if (drain != null) {
-            DrainPlanner.planChange(snapshot, version, drain, outputs, isDropOld, transaction);
-            transaction.requireUnchanged(snapshot, DrainEntry.KIND, drain.toName());
-        }
+        VersionState.Draining drain = version.findDrain();
+        VersionState nextState =
+                drain == null ? version.state() : DrainPlanner.planState(snapshot, version, drain, outputs, isDropOld);
         if (!version.dropped()
                 && version.span().to() != Timestamps.END
                 && (version.hasEmptySpan()
@@ -101,27 +103,20 @@ public final class VersionCleaner {
                                         .filter(output -> DrainPlanner.isDurable(version, output, Timestamps.END))
                                         .count()
                                 == version.listOutputNodes().size())) {
-            transaction.put(QueryEntry.KIND, version.name(), version.markDropped());
-            transaction.put(
-                    RecordEndEntry.KIND,
-                    RecordEndEntry.formatName(version),
-                    RecordEndEntry.create(snapshot, version, Timestamps.END));
+            nextState = version.createRecordEnd(snapshot, Timestamps.END);
         }
-        if (drain == null
-                && lacksRecordEnd(snapshot, version)
+        if (lacksRecordEnd(version)
                 && outputs.stream().filter(FragmentStatus::finished).count()
                         == version.listOutputNodes().size()) {
             long end = outputs.stream()
                     .mapToLong(FragmentStatus::stableFrontier)
                     .reduce(version.computeRecordStart(), Math::max);
-            String name = RecordEndEntry.formatName(version);
-            transaction.requireUnchanged(snapshot, RecordEndEntry.KIND, name);
             // Any stream may have been created after the drop.
-            transaction.put(
-                    RecordEndEntry.KIND,
-                    name,
-                    new RecordEndEntry(
-                            end, end, Collections.nCopies(version.scans().size(), 0), false));
+            nextState = new VersionState.Ended(
+                    end, end, Collections.nCopies(version.scans().size(), 0), false);
+        }
+        if (!nextState.equals(version.state())) {
+            transaction.put(QueryEntry.KIND, version.name(), version.withState(nextState));
         }
         // A subscriber's lease may reach only one replica.
         if (!outputs.isEmpty() && outputs.stream().allMatch(output -> hasExpiredRecordStart(version, output))) {
@@ -150,17 +145,16 @@ public final class VersionCleaner {
     }
 
     /** Returns whether a dropped query has no stored end. After its drain, that holds only if an earlier release has dropped it. */
-    private static boolean lacksRecordEnd(CatalogSnapshot snapshot, QueryEntry version) {
-        return version.dropped()
-                && version.span().to() == Timestamps.END
-                && RecordEndEntry.find(snapshot, version) == null;
+    private static boolean lacksRecordEnd(QueryEntry version) {
+        return version.state() instanceof VersionState.Released
+                && version.span().to() == Timestamps.END;
     }
 
     private static List<QueryEntry> listPendingVersions(CatalogSnapshot snapshot) {
         return snapshot.list(QueryEntry.KIND).stream()
                 .filter(version -> (version.dropped()
-                                ? DrainEntry.find(snapshot, version) != null
-                                        || lacksRecordEnd(snapshot, version)
+                                ? version.findDrain() != null
+                                        || lacksRecordEnd(version)
                                         || GapFiller.hasGap(snapshot, version)
                                 : version.span().to() != Timestamps.END)
                         || (version.retentionNanos() != Timestamps.END

@@ -3,11 +3,9 @@ package org.australis.node.admin;
 import java.util.function.BiConsumer;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
-import org.australis.catalog.metadata.RepairStreamsEntry;
+import org.australis.catalog.migration.QueryEntryMigration;
 
 /** The catalog entries that belong to one version of a query. */
 final class VersionEntries {
@@ -18,11 +16,8 @@ final class VersionEntries {
             CatalogSnapshot snapshot, QueryEntry version, BiConsumer<CatalogKind<?>, String> deleter) {
         version.listRepairs(snapshot).forEach(repair -> deleteVersion(snapshot, repair, deleter));
         deleter.accept(QueryEntry.KIND, version.name());
-        deleter.accept(DrainEntry.KIND, Long.toString(version.id()));
+
         deleter.accept(PlanCheckEntry.KIND, PlanCheckEntry.formatName(version));
-        deleter.accept(RecordEndEntry.KIND, RecordEndEntry.formatName(version));
-        if (RepairStreamsEntry.find(snapshot, version) != null) {
-            deleter.accept(RepairStreamsEntry.KIND, RepairStreamsEntry.formatName(version));
-        }
+        QueryEntryMigration.deleteSourceEntries(snapshot, version, deleter);
     }
 }

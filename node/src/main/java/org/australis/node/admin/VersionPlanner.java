@@ -6,7 +6,6 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.DisplacementEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.AustralisException;
@@ -47,25 +46,14 @@ final class VersionPlanner {
         draft.putEntry(
                 QueryEntry.KIND,
                 candidate.name(),
-                new QueryEntry(
-                        candidate.id(),
-                        candidate.name(),
-                        candidate.sql(),
-                        plan,
-                        candidate.keyColumns(),
-                        start,
-                        candidate.maxDelayNanos(),
-                        candidate.retentionNanos(),
-                        false,
-                        candidate.scans(),
-                        candidate.stages(),
-                        new VersionSpan(
+                candidate
+                        .withStart(start)
+                        .withSpan(new VersionSpan(
                                 replaced.name(),
                                 inputFrom,
                                 boundary,
                                 Timestamps.END,
-                                candidate.span().isRecomputed()),
-                        null));
+                                candidate.span().isRecomputed())));
         // A recomputation runs the stored plan, which is checked again if it may be outdated.
         if (!candidate.span().isRecomputed() || draft.isPlanCurrent(oldVersion)) {
             draft.markPlanCurrent(candidate);
@@ -88,30 +76,18 @@ final class VersionPlanner {
                 ? failed.withSpan(
                         new VersionSpan("", span.inputFrom(), span.from(), Math.min(recordEnd, span.to()), false))
                 : failed;
-        draft.putEntry(QueryEntry.KIND, ended.name(), ended.markDropped());
-        draft.putCompanionEntry(
-                RecordEndEntry.KIND,
-                RecordEndEntry.formatName(ended),
-                RecordEndEntry.create(draft.getSnapshot(), ended, Timestamps.END));
+        draft.putState(ended, ended.createRecordEnd(draft.getSnapshot(), Timestamps.END));
         long from = Math.max(recordEnd, computeEarliestBoundary(draft.getSnapshot(), version, candidate));
         if (from >= span.to()) {
             return;
         }
-        long id = draft.allocateQueryId();
-        QueryEntry continuation = new QueryEntry(
-                id,
-                version.formatRepairName(id),
-                candidate.sql(),
-                plan,
-                candidate.keyColumns(),
-                computeStart(draft.getSnapshot(), version, candidate),
-                candidate.maxDelayNanos(),
-                Timestamps.END,
-                false,
-                candidate.scans(),
-                candidate.stages(),
-                new VersionSpan("", computeInputFrom(plan, from), from, span.to(), false),
-                new QueryEntry.Repair(version.id()));
+        QueryEntry continuation = candidate
+                .withStart(computeStart(draft.getSnapshot(), version, candidate))
+                .createRepair(
+                        draft.allocateQueryId(),
+                        version,
+                        new VersionSpan("", computeInputFrom(plan, from), from, span.to(), false),
+                        null);
         draft.putCompanionEntry(QueryEntry.KIND, continuation.name(), continuation);
     }
 

@@ -65,7 +65,7 @@ class RecordFrontierTest {
         QueryEntry query = draft.getSnapshot().get(QueryEntry.KIND, "q");
         QueryEntry lostVersion = query.listVersions(draft.getSnapshot()).getFirst();
         QueryRecoverer.putRecordEnd(draft, lostVersion, Timestamps.END);
-        draft.putEntry(QueryEntry.KIND, lostVersion.name(), lostVersion.markDropped());
+
         RecordRecomputer.putRepair(draft, lostVersion, new Span(0, 40 * SECOND));
 
         RecordFrontier frontier = RecordFrontier.computeFrontier(

@@ -11,9 +11,11 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.australis.catalog.CatalogImage;
-import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.catalog.metadata.VersionState;
+import org.australis.catalog.metadata.VersionState.Draining.Phase;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
@@ -148,8 +150,9 @@ final class BackupAttempt {
      * prefix of the lost record only if the lost cluster needed a fence too.
      */
     private static void requireResolvedDrops(CatalogImage image) {
-        if (image.state().list(DrainEntry.KIND).stream()
-                .anyMatch(drain -> !drain.isEndFinal() && !drain.needsFence())) {
+        if (image.state().list(QueryEntry.KIND).stream()
+                .anyMatch(query ->
+                        query.state() instanceof VersionState.Draining drain && drain.phase() == Phase.REPORTING)) {
             throw BackupMethods.createRetryError("the record of a dropped query has not ended yet");
         }
     }

@@ -92,7 +92,7 @@ final class CapturePlanner {
     /** The files of two replicas differ, so the first usable one keeps successive backups incremental. */
     private String selectReplica(PlacedFragment fragment) {
         List<FragmentStatus> statuses = listStatuses(fragment);
-        long inputStart = fragment.computeInputStart(catalog, this::findRetainedFrom, this::listStatuses);
+        long inputStart = fragment.computeInputStart(this::findRetainedFrom, this::listStatuses);
         boolean haveAllAnswered = statuses.size() == fragment.listReplicas().size();
         String directory = createFragmentId(fragment).toDirectory();
         boolean mayHaveIntactCopy =
@@ -103,7 +103,7 @@ final class CapturePlanner {
         long durableEnd =
                 statuses.stream().mapToLong(FragmentStatus::checkpointTime).reduce(Timestamps.BEGINNING, Math::max);
         FragmentStatus selected = statuses.stream()
-                .filter(status -> haveAllAnswered || fragment.canReplaceSilentReplica(catalog, status, inputStart))
+                .filter(status -> haveAllAnswered || fragment.canReplaceSilentReplica(status, inputStart))
                 .filter(status -> status.stableFrontier() >= durableEnd
                         && !status.hasUnresolvedDamage()
                         && !status.failure().equals(FragmentStatus.TRIMMED_INPUT))
@@ -115,7 +115,7 @@ final class CapturePlanner {
                 .min(Comparator.comparing(FragmentStatus::node, faults.createNodeOrder(directory)))
                 .orElseThrow(() -> createMissingCopyError(fragment.formatName(), fragment.listReplicas()));
         if (selected.checkpointTime() < inputStart
-                || !fragment.query().holdsInput(catalog)
+                || !fragment.query().holdsInput()
                 || fragment.listProducers().stream()
                         .map(CapturePlanner::createFragmentId)
                         .anyMatch(outputLimits::containsKey)) {

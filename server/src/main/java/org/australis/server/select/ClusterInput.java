@@ -13,15 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -450,7 +449,7 @@ final class ClusterInput implements SelectInput, AutoCloseable {
     /** Returns false if {@code version} is dropped, and neither the catalog nor a replica that answers knows of any output. */
     private boolean mayHaveOutput(QueryEntry version) {
         long start = version.computeRecordStart();
-        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
+        VersionState.Ended recordEnd = version.findRecordEnd();
         if (!version.dropped() || (recordEnd != null && recordEnd.end() > start)) {
             return true;
         }
@@ -461,8 +460,8 @@ final class ClusterInput implements SelectInput, AutoCloseable {
 
     /** Returns whether the catalog lets the record of a dropped {@code version} go beyond {@code stableEnd}, which the replicas that answer have. */
     private boolean mayContinueAfterDrop(QueryEntry version, long stableEnd) {
-        DrainEntry drain = DrainEntry.find(snapshot, version);
-        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
+        VersionState.Draining drain = version.findDrain();
+        VersionState.Ended recordEnd = version.findRecordEnd();
         return drain == null
                 ? recordEnd != null && stableEnd < recordEnd.end()
                 : stableEnd < drain.end() || !(drain.isEndFinal() || drain.endsAtFailure());

@@ -5,11 +5,9 @@ import java.util.StringJoiner;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.io.Capacities;
@@ -79,21 +77,14 @@ public final class LifecycleSimulation implements SeededSimulation {
     private static String describeCluster(RunContext context) {
         CatalogSnapshot catalog = context.cluster().getCatalog();
         StringJoiner lines = new StringJoiner("\n");
-        Stream.of(
-                        PartitionEntry.KIND,
-                        TrimLimitEntry.KIND,
-                        FailureEntry.KIND,
-                        DrainEntry.KIND,
-                        RecordEndEntry.KIND,
-                        ReplacementEntry.KIND)
+        Stream.of(PartitionEntry.KIND, TrimLimitEntry.KIND, FailureEntry.KIND, ReplacementEntry.KIND)
                 .forEach(kind -> catalog.list(kind).forEach(entry -> lines.add(entry.toString())));
         List<ClusterStatus.FragmentStatus> statuses = context.listNodes().stream()
                 .filter(SimulatedProcess::isRunning)
                 .flatMap(node -> context.cluster().getNode(node.getName()).listFragmentStatuses().stream())
                 .toList();
         for (QueryEntry version : catalog.list(QueryEntry.KIND)) {
-            lines.add(version.name() + ", queryId=" + version.id() + ", " + version.span()
-                    + (version.dropped() ? ", dropped" : ""));
+            lines.add(version.name() + ", queryId=" + version.id() + ", " + version.span() + ", " + version.state());
             statuses.stream()
                     .filter(status -> status.queryId() == version.id())
                     .forEach(status -> lines.add("  " + version.name() + " " + status));

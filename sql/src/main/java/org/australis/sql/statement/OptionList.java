@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
@@ -73,6 +74,14 @@ final class OptionList {
     String findText(String name) {
         Token value = values.get(name);
         return value == null ? null : value.text();
+    }
+
+    /** Returns the text of each option by name, apart from {@code omittedName}. */
+    Map<String, String> getTextsExcept(String omittedName) {
+        Map<String, String> texts = new TreeMap<>();
+        values.forEach((name, value) -> texts.put(name, value.text()));
+        texts.remove(omittedName);
+        return texts;
     }
 
     int getInteger(String name, int defaultValue, int maximum) {

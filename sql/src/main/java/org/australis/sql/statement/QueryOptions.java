@@ -3,6 +3,7 @@ package org.australis.sql.statement;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -20,6 +21,7 @@ import org.australis.sql.syntax.Position;
  * @param keyTerms the text of each {@link KeyTerm}; empty for all columns
  * @param retentionNanos {@code Timestamps.END} if unlimited
  * @param keyPosition the position of the {@code key} option's value
+ * @param declaredOptions the text of each given option by lower-case name, without {@code boundary}
  */
 public record QueryOptions(
         long maxDelayNanos,
@@ -30,7 +32,8 @@ public record QueryOptions(
         OptionalLong boundary,
         List<String> keyTerms,
         long retentionNanos,
-        Position keyPosition) {
+        Position keyPosition,
+        Map<String, String> declaredOptions) {
     /** Returns the indexes of the key columns in the query's result. */
     public List<Integer> resolveKeyColumns(Schema schema) {
         if (keyTerms.isEmpty()) {

@@ -171,7 +171,8 @@ public final class StatementParser {
                 options.findTimestamp("boundary"),
                 options.getList("key"),
                 options.getLimit("retention"),
-                key == null ? position : key.position());
+                key == null ? position : key.position(),
+                options.getTextsExcept("boundary"));
     }
 
     private Statement parseAlter(Position position) {

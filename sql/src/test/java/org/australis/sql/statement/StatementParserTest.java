@@ -65,7 +65,22 @@ class StatementParserTest {
                         OptionalLong.empty(),
                         List.of("B"),
                         86_400 * Timestamps.SECOND,
-                        new Position("", 2, 41)));
+                        new Position("", 2, 41),
+                        Map.of(
+                                "max_delay",
+                                "250ms",
+                                "regions",
+                                "r01, r02,r03",
+                                "placement",
+                                "Staged",
+                                "parallelism",
+                                "4",
+                                "start",
+                                "1970-01-01T00:00:01Z",
+                                "key",
+                                "B",
+                                "retention",
+                                "1d")));
         assertThat(query.select()).isEqualTo(new SqlText("SELECT ';' -- comment;\n  FROM t", new Position("", 3, 3)));
         assertThat(options.resolveKeyColumns(Schema.of(new Field("a", DataType.INT), new Field("b", DataType.INT))))
                 .containsExactly(1);
@@ -85,7 +100,8 @@ class StatementParserTest {
                         OptionalLong.empty(),
                         List.of(),
                         Timestamps.END,
-                        START));
+                        START,
+                        Map.of()));
     }
 
     @Test

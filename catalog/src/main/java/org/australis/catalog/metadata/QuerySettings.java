@@ -1,0 +1,25 @@
+package org.australis.catalog.metadata;
+
+import java.util.Map;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of one version of a query. An option that only shapes the plan or the placement needs no component, since
+ * {@code declaredOptions} has its text. A new component is null in the entries that were stored without it, so give it a reference
+ * type, and its default in a compact constructor.
+ *
+ * @param retentionNanos how much event time of the record to keep, or {@code Timestamps.END}
+ * @param declaredOptions the WITH clause by lower-case name, without {@code boundary}; null if a catalog format before 7 stored the query
+ */
+public record QuerySettings(
+        long maxDelayNanos, long retentionNanos, @Nullable Map<String, String> declaredOptions) {
+    /** Returns the settings of a query that declares only {@code max_delay}. */
+    public static QuerySettings ofMaxDelay(long maxDelayNanos) {
+        return new QuerySettings(maxDelayNanos, Timestamps.END, Map.of("max_delay", maxDelayNanos + "ns"));
+    }
+
+    QuerySettings withUnlimitedRetention() {
+        return new QuerySettings(maxDelayNanos, Timestamps.END, declaredOptions);
+    }
+}
