@@ -19,7 +19,7 @@ import org.australis.core.time.Timestamps;
  * A version holds its input and all stages until it has ended, and only the last stage afterwards. A replaced version stays
  * {@code Running} until its record reaches the end of its span. A failure is a fact of single replicas: see {@link QueryFailures}.
  */
-@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 public sealed interface VersionState {
     /** The version computes its whole span. */
     record Running() implements VersionState {}
