@@ -65,6 +65,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [late-is-not-absent](late-is-not-absent.md) | Busy producers are waited for; when a span is revised |
 | [late-tentative-work](late-tentative-work.md) | Tentative work that a CPU shortage makes late |
 | [later-stages-model](later-stages-model.md) | A model of lanes across stages |
+| [limits-on-separate-machines](limits-on-separate-machines.md) | The main job and its limits on separate machines |
 | [limits-tested](limits-tested.md) | Tests of the documented limits |
 | [live-copies](live-copies.md) | Sources always send to both home members |
 | [live-input](live-input.md) | Live input |

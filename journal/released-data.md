@@ -20,6 +20,9 @@ The archive of 8c515bd9 adds a staged query with `parallelism = 3` and the agent
 cut off and held uncommitted rows. It omits each node's identity file, which names its own inode: with it, an extracted archive is a
 restored copy, whereas an upgrade keeps its files. The generator no longer creates the refused stream.
 
+The archive of 811f8c43 has a twin in `kafka/`, with a stopped broker: a consumer group's offsets, and the state topics of two publishers, one of which has ten open alerts.
+It keeps the broker's files, since the offsets' metadata names the topic's id and leader epoch, which a dump of the records could not repeat. The test turns off Kafka's retentions.
+
 ## Proving that checkpoints are restored
 
 A node that cannot read a checkpoint discards it and recomputes from the ingest logs, so equal results prove nothing.
