@@ -3,6 +3,8 @@
  *
  * A span's rows are one bit. A member may be offered any content for a span that it has not committed. The log has one fence,
  * after which a new stream starts. Two queries share the sessions: only the later one knows that stream.
+ *
+ * Member 0 sends in rounds: it takes rows and its frontier from the log, and sends them after any other events. Member 1 sends at once.
  */
 
 #define MEMBER_COUNT 2
@@ -40,6 +42,8 @@ SessionEnd sent[MEMBER_COUNT];
 SessionEnd received[MEMBER_COUNT];
 bool has_sent_rows[MEMBER_COUNT * SPAN_COUNT];
 bool is_closing[MEMBER_COUNT];
+byte planned_content[SPAN_COUNT];
+byte planned_frontier;
 chan links[MEMBER_COUNT] = [QUEUE_LENGTH] of { mtype, byte, byte };
 
 byte block_state[MEMBER_COUNT * SPAN_COUNT];
@@ -70,6 +74,9 @@ inline reopen_session(member) {
     od;
     for (loop_index : 0 .. SPAN_COUNT - 1) {
         has_sent_rows[at(member, loop_index)] = false;
+#ifndef BUG_ROUND_OUTLASTS_SESSION
+        planned_content[loop_index] = (member == 0 -> NONE : planned_content[loop_index]);
+#endif
 #ifndef BUG_VOUCH_IN_NEXT_SESSION
         if
         :: block_state[at(member, loop_index)] == UNCOMMITTED -> block_state[at(member, loop_index)] = ORPHANED
@@ -79,6 +86,9 @@ inline reopen_session(member) {
     }
     read_state = (read_state == UNCOMMITTED && read_member == member -> ORPHANED : read_state);
     is_closing[member] = false;
+#ifndef BUG_PROGRESS_OUTLASTS_SESSION
+    planned_frontier = (member == 0 -> 0 : planned_frontier);
+#endif
     clear_end(sent[member]);
     clear_end(received[member])
 }
@@ -158,7 +168,17 @@ end:
         links[member] ! STREAM, 0, 0
     }
     :: d_step {
-        can_send && has_sent_membership && sent[member].frontier < members[member].frontier ->
+        member == 0 && has_sent_membership && planned_frontier == 0 && sent[member].frontier < members[member].frontier ->
+        planned_frontier = members[member].frontier
+    }
+    :: d_step {
+        member == 0 && can_send && planned_frontier != 0 ->
+        sent[member].frontier = planned_frontier;
+        planned_frontier = 0;
+        links[member] ! PROGRESS, sent[member].frontier, 0
+    }
+    :: d_step {
+        member != 0 && can_send && has_sent_membership && sent[member].frontier < members[member].frontier ->
         sent[member].frontier = members[member].frontier;
         links[member] ! PROGRESS, sent[member].frontier, 0
     }
@@ -185,7 +205,17 @@ end:
     :: d_step { members[member].content[span] == NONE -> members[member].content[span] = committed[span] }
     :: d_step { members[member].content[span] == NONE && fault_count < FAULT_COUNT -> fault_count++; members[member].content[span] = 3 - committed[span] }
     :: d_step {
-        can_send && members[member].content[span] != NONE && !has_sent_rows[at(member, span)] ->
+        member == 0 && members[member].content[span] != NONE && !has_sent_rows[at(member, span)] && planned_content[span] == NONE ->
+        has_sent_rows[at(member, span)] = true;
+        planned_content[span] = members[member].content[span]
+    }
+    :: d_step {
+        member == 0 && can_send && planned_content[span] != NONE ->
+        links[member] ! ROWS, span, planned_content[span];
+        planned_content[span] = NONE
+    }
+    :: d_step {
+        member != 0 && can_send && members[member].content[span] != NONE && !has_sent_rows[at(member, span)] ->
         has_sent_rows[at(member, span)] = true;
         links[member] ! ROWS, span, members[member].content[span]
     }

@@ -57,11 +57,13 @@ public interface PartitionView {
      * @param originNanos when the source first sent it, on the local monotonic clock
      * @param arrivalNanos when it became readable, on the same clock
      * @param maxRowCount the rows of the segment that it is part of
+     * @param maxByteCount the encoded size of that segment
      * @param rowsEnd a time after all of its rows
      */
-    record LiveArrival(StreamSpan span, long originNanos, long arrivalNanos, int maxRowCount, long rowsEnd) {
+    record LiveArrival(
+            StreamSpan span, long originNanos, long arrivalNanos, int maxRowCount, long maxByteCount, long rowsEnd) {
         public LiveArrival withSpan(StreamSpan newSpan) {
-            return new LiveArrival(newSpan, originNanos, arrivalNanos, maxRowCount, rowsEnd);
+            return new LiveArrival(newSpan, originNanos, arrivalNanos, maxRowCount, maxByteCount, rowsEnd);
         }
 
         /** Returns an arrival of {@code joinedSpan}, which has no other rows than this arrival and {@code other}. */
@@ -71,6 +73,7 @@ public interface PartitionView {
                     Math.min(originNanos, other.originNanos),
                     Math.max(arrivalNanos, other.arrivalNanos),
                     Math.clamp((long) maxRowCount + other.maxRowCount, 0, Integer.MAX_VALUE),
+                    maxByteCount + other.maxByteCount,
                     Math.max(rowsEnd, other.rowsEnd));
         }
     }
@@ -103,13 +106,14 @@ public interface PartitionView {
     List<PartitionState.Fence> getFences();
 
     /**
-     * Returns each readable row of {@code span} once, committed or not. Throws UNAVAILABLE if the span is trimmed or must be read
-     * in shorter steps, and LIMIT_EXCEEDED if one timestamp exceeds the memory quota.
+     * Returns a reader of each row of {@code span} that is readable now, committed or not. The reader holds only immutable values, and any
+     * thread may call it once. Either throws UNAVAILABLE if the span is trimmed or must be read in shorter steps, and LIMIT_EXCEEDED if one
+     * timestamp exceeds the memory quota.
      */
-    List<StreamRows> readStreams(StreamSpan span);
+    Supplier<List<StreamRows>> prepareRead(StreamSpan span);
 
     /**
-     * Like {@link #readStreams}, without caches and without waiting for the log's disk. Call the supplier on a worker: it reads and decodes.
+     * Like {@link #prepareRead}, without caches and without waiting for the log's disk. Call the supplier on a worker: it reads and decodes.
      *
      * @param isCommitted whether all of {@code span} is committed
      * @param isColumnNeeded the other columns keep their indexes, but have undefined types and values

@@ -14,7 +14,8 @@ public final class ViewReads {
     private ViewReads() {}
 
     public static Batch readRows(PartitionView view, long from, long to) {
-        return concatenateRows(view.readStreams(createSpan(view, from, to)).reversed());
+        return concatenateRows(
+                view.prepareRead(createSpan(view, from, to)).get().reversed());
     }
 
     public static CompletableFuture<Supplier<Batch>> readCommittedRows(PartitionView view, long from, long to) {

@@ -22,8 +22,6 @@ record BlockPart(
         EncodedRows rows = block.getRows();
         Batch blockRows = block.decodeRows();
         Batch slice = from <= rows.firstRowTime() && to >= rows.rowsEnd() ? blockRows : blockRows.slice(from, to);
-        return streams == null
-                ? slice
-                : block.getMapping().filterRows(slice, block.getVersion().selection(), streams);
+        return block.getMapping().selectRows(slice, block.getVersion().selection(), streams);
     }
 }

@@ -85,7 +85,10 @@ final class LiveSpans {
         StreamSet result = new StreamSet();
         for (Entry entry : entries) {
             boolean isOverdue = entry.originNanos() <= originNanos && entry.reportNanos() <= reportNanos;
+            // A further span of streams that are already lacking changes nothing, so the cost does not grow with the
+            // member's lag.
             if (!entry.holders().contains(session)
+                    && !StreamSet.isSubset(entry.span().streams(), result)
                     && (isOverdue || entry.span().streams().intersects(unresponsiveStreams))) {
                 StreamSet lackingStreams = session.findLackingStreams(entry.span());
                 if (!lackingStreams.isEmpty() && isBuffered.test(entry.span())) {

@@ -3,6 +3,7 @@ package org.australis.dataflow.input;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,10 +142,13 @@ final class MemberLinks {
     void updateLinks(StreamSet streams, long from, long dueFrontier, LiveSpans liveSpans) {
         long now = endpoint.monotonicNanos();
         retireOutdatedLinks();
-        Function<MemberLink, StreamSet> lackFinder = link -> StreamSet.intersectSets(
-                streams,
-                liveSpans.findLackingStreams(
-                        link.getSession(), now - 2 * demand.overdueNanos(), now - demand.getSkewNanos()));
+        Map<MemberLink, StreamSet> lackingStreamsByLink = new HashMap<>();
+        Function<MemberLink, StreamSet> lackFinder = link -> lackingStreamsByLink.computeIfAbsent(
+                link,
+                _ -> StreamSet.intersectSets(
+                        streams,
+                        liveSpans.findLackingStreams(
+                                link.getSession(), now - 2 * demand.overdueNanos(), now - demand.getSkewNanos())));
         // The frontier of a new main member is ahead of what its responsive predecessor has sent.
         long maxPushFrom = findResponsiveMain() == null ? Timestamps.END : receivedFrontier;
         selectMainNode(lackFinder);

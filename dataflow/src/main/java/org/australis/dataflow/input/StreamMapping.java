@@ -1,5 +1,6 @@
 package org.australis.dataflow.input;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -93,19 +94,36 @@ final class StreamMapping {
         return result;
     }
 
-    /** Returns those rows whose value in {@code streamColumn} names one of {@code streams}, which are indexes of the catalog. */
-    Batch filterRows(Batch rows, Selection selection, StreamSet streams) {
-        if (rows.isEmpty()) {
-            return rows;
+    /**
+     * Returns the columns of {@code selection} of some rows of a message. In a table without a stream column, the message may have the
+     * member's index of each row's stream as a further column.
+     *
+     * @param streams the indexes of the catalog whose rows are returned, or null for all rows
+     */
+    Batch selectRows(Batch rows, Selection selection, @Nullable StreamSet streams) {
+        int columnCount = selection.columns().size();
+        boolean hasIndexes = rows.columns().length > columnCount;
+        Batch selectedColumns = hasIndexes
+                ? new Batch(rows.rowCount(), rows.times(), Arrays.copyOf(rows.columns(), columnCount))
+                : rows;
+        if (streams == null || rows.isEmpty()) {
+            return selectedColumns;
         }
-        Column streamColumn =
-                rows.getColumn(selection.columns().indexOf(table.getDefinition().streamColumn()));
+        Column streamColumn = rows.getColumn(
+                hasIndexes
+                        ? columnCount
+                        : selection.columns().indexOf(table.getDefinition().streamColumn()));
         StreamColumns streamColumns = getColumns();
-        StreamSet memberIndexes = toMemberIndexes(streams);
-        int[] selectedRows = IntStream.range(0, rows.rowCount())
-                .filter(row -> memberIndexes.get(streamColumns.findStreamIndex(streamColumn, row)))
-                .toArray();
-        return selectedRows.length == 0 ? Batch.EMPTY : rows.gather(selectedRows, selectedRows.length);
+        int[] selectedRows = new int[rows.rowCount()];
+        int count = 0;
+        for (int row = 0; row < selectedRows.length; row++) {
+            int memberIndex =
+                    hasIndexes ? rows.getInts(columnCount)[row] : streamColumns.findStreamIndex(streamColumn, row);
+            if (tableIndexes[memberIndex] >= 0 && streams.get(tableIndexes[memberIndex])) {
+                selectedRows[count++] = row;
+            }
+        }
+        return count == 0 ? Batch.EMPTY : selectedColumns.gather(selectedRows, count);
     }
 
     private synchronized StreamColumns getColumns() {

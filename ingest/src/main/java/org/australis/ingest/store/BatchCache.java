@@ -8,6 +8,7 @@ import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /** The most recently used batches, up to a total size. Idle ones expire, so that few survive a young collection. */
 final class BatchCache<K> {
@@ -35,6 +36,12 @@ final class BatchCache<K> {
         account = environment.heap().openAccount(HeapBudget.Holder.INGEST_ROWS);
         this.maxBytes = maxBytes;
         this.idleTimeoutNanos = idleTimeoutNanos;
+    }
+
+    @Nullable
+    BatchRanges findBatch(K key) {
+        Entry cached = batches.get(key);
+        return cached == null ? null : cached.batch();
     }
 
     BatchRanges getOrLoad(K key, Supplier<BatchRanges> loader) {

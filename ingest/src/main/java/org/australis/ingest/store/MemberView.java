@@ -179,11 +179,11 @@ public final class MemberView implements PartitionView {
     }
 
     @Override
-    public List<StreamRows> readStreams(StreamSpan span) {
+    public Supplier<List<StreamRows>> prepareRead(StreamSpan span) {
         requireRetained(span.from(), span.to());
         SpanCollector collector = new SpanCollector(span, store.getColumns(), stepMemory.createCollector());
         store.readRows(span, collector);
-        return collector.getRows();
+        return collector::getRows;
     }
 
     @Override
@@ -344,8 +344,8 @@ public final class MemberView implements PartitionView {
         return inputs.hasMatch(segment.streams(), input -> input.coverage.overlaps(segment.from(), segment.to()));
     }
 
-    /** Makes a stored segment readable. */
-    void addSegment(LogEntry.Segment segment, long originNanos) {
+    /** Makes a stored segment readable. {@code byteCount} is its encoded size, and matters only if it has an origin. */
+    void addSegment(LogEntry.Segment segment, long originNanos, int byteCount) {
         List<StreamSpan> parts = findUnreceivedParts(segment);
         if (!parts.isEmpty() && segment.rowCount() > 0) {
 
@@ -369,6 +369,7 @@ public final class MemberView implements PartitionView {
                         originNanos,
                         now,
                         segment.rowCount(),
+                        byteCount,
                         segment.rowsEnd());
                 observers.forEach(observer -> observer.onArrival(arrival));
                 recentArrivals.add(arrival);

@@ -80,16 +80,15 @@ final class OfferLog {
         return overlaps.stream().anyMatch(part -> !rows.hasEqualRows(firstIndex, part, segment, segmentRows, columns));
     }
 
-    /** Passes the rows in {@code [from, to)} that {@code logged} does not cover to {@code result}. */
+    /** Passes at least the rows of {@code span} that {@code logged} does not cover to {@code result}. */
     void readUnloggedRows(
-            long from,
-            long to,
-            PartitionState logged,
-            StreamColumns columns,
-            BiConsumer<LogEntry.Segment, Batch> result) {
-        getLog().visitSegments(firstIndex, from, to, (index, segment) -> {
-            for (StreamSpan part :
-                    logged.findGaps(segment.streams(), Math.max(from, segment.from()), Math.min(to, segment.to()))) {
+            StreamSpan span, PartitionState logged, StreamColumns columns, BiConsumer<LogEntry.Segment, Batch> result) {
+        getLog().visitSegments(firstIndex, span.from(), span.to(), (index, segment) -> {
+            if (!segment.streams().intersects(span.streams())) {
+                return true;
+            }
+            for (StreamSpan part : logged.findGaps(
+                    segment.streams(), Math.max(span.from(), segment.from()), Math.min(span.to(), segment.to()))) {
                 rows.readRows(index)
                         .visitSlices(
                                 part.from(),

@@ -152,18 +152,18 @@ public final class PartitionStore {
         // Backlog must not evict live rows from the cache.
         Batch liveRows = originNanos == PartitionView.NO_ORIGIN ? null : decodedRows;
         rows.append(encoded, liveRows != null ? liveRows : bufferedOffers.findRows(encoded));
-        applyLoggedEntry(encoded.entry(), originNanos);
+        applyLoggedEntry(encoded.entry(), originNanos, encoded.bytes().length);
     }
 
     /** Appends the entries of another member's log as backlog. If it throws, it has appended a prefix of them. */
     public void appendBlock(RecordBlock block) {
         for (RecordBlock.Entry entry : block.getEntries()) {
             log.appendRecord(block, entry);
-            applyLoggedEntry(entry.entry(), PartitionView.NO_ORIGIN);
+            applyLoggedEntry(entry.entry(), PartitionView.NO_ORIGIN, 0);
         }
     }
 
-    private void applyLoggedEntry(LogEntry entry, long originNanos) {
+    private void applyLoggedEntry(LogEntry entry, long originNanos, int byteCount) {
         logged.apply(entry);
         if (entry instanceof LogEntry.StreamCreation) {
             columns = null;
@@ -172,7 +172,7 @@ public final class PartitionStore {
             if (view.overlapsReceivedInput(segment) && mayContradictOffers(segment)) {
                 discardOffers();
             }
-            view.addSegment(segment, originNanos);
+            view.addSegment(segment, originNanos, byteCount);
         }
     }
 
@@ -194,7 +194,7 @@ public final class PartitionStore {
                             encoded)
                     .cut(part, getColumns());
             bufferedOffers.add(piece);
-            view.addSegment(piece.segment(), originNanos);
+            view.addSegment(piece.segment(), originNanos, piece.encoded().bytes().length);
         }
     }
 
@@ -338,7 +338,7 @@ public final class PartitionStore {
                 span.streams().cardinality() == 1 ? span.streams() : null,
                 (index, segment) -> {
                     if (segment.streams().intersects(span.streams())) {
-                        collector.addSegment(segment, rows.readRows(index));
+                        rows.collectRows(index, segment, collector);
                     }
                     return true;
                 });
@@ -348,11 +348,13 @@ public final class PartitionStore {
     /** Collects the rows of {@code span} that the log lacks. */
     void readOffers(StreamSpan span, SpanCollector collector) {
         if (!offers.isEmpty()) {
-            offers.readUnloggedRows(span.from(), span.to(), logged, getColumns(), collector::addSlice);
+            offers.readUnloggedRows(span, logged, getColumns(), collector::addSlice);
         }
-        bufferedOffers
-                .findOffers(span.from(), span.to())
-                .forEach(offer -> collector.addSegment(offer.segment(), offer.rows()));
+        for (SegmentRows offer : bufferedOffers.findOffers(span.from(), span.to())) {
+            if (offer.segment().streams().intersects(span.streams())) {
+                collector.addSegmentLater(offer.segment(), offer.rows());
+            }
+        }
     }
 
     /** Returns the logged segments that may have rows in {@code span}, as ascending ranges of about {@code rangeBytes}. */

@@ -48,6 +48,16 @@ final class RowLog {
         log.close();
     }
 
+    /** Adds the rows of an entry to {@code collector}, which decodes them later unless they are cached. */
+    void collectRows(long index, LogEntry.Segment segment, SpanCollector collector) {
+        BatchRanges cachedRows = batchesByIndex.findBatch(index);
+        if (cachedRows != null) {
+            collector.addSegmentLater(segment, cachedRows);
+        } else {
+            collector.deferEntry(segment, log.readEntry(index));
+        }
+    }
+
     BatchRanges readRows(long index) {
         return batchesByIndex.getOrLoad(index, () -> log.readEntry(index).decodeRows());
     }

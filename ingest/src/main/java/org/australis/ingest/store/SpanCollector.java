@@ -4,21 +4,31 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchRanges;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
 import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.RecordBlock;
 import org.australis.ingest.state.StreamSpan;
 
 /** Collects the rows of one span of some streams from the segments that overlap it. One thread uses it at a time. */
 final class SpanCollector {
+    private static final long MAX_DEFERRED_BYTES = 16 << 20;
+
+    private record DeferredSegment(LogEntry.Segment segment, Supplier<BatchRanges> rowsSupplier) {}
+
     private final StreamSpan span;
     private final StreamColumns columns;
     private final StepMemory.Collector memory;
     private final List<PartitionView.StreamRows> rows = new ArrayList<>();
+    private final List<DeferredSegment> deferredSegments = new ArrayList<>();
+    private long deferredBytes;
 
     SpanCollector(StreamSpan span, StreamColumns columns, StepMemory.Collector memory) {
         this.span = span;
@@ -50,7 +60,28 @@ final class SpanCollector {
         }
     }
 
-    void addSegment(LogEntry.Segment segment, BatchRanges segmentRows) {
+    /** Adds an entry that {@link #getRows} decodes. Throws UNAVAILABLE if the earlier ones exceed {@link #MAX_DEFERRED_BYTES}. */
+    void deferEntry(LogEntry.Segment segment, EncodedEntry entry) {
+        if (deferredBytes > MAX_DEFERRED_BYTES) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "the segments that overlap " + new Span(span.from(), span.to()) + " exceed " + MAX_DEFERRED_BYTES
+                            + " bytes, and must be read in steps");
+        }
+        deferredBytes += entry.bytes().length;
+        deferredSegments.add(new DeferredSegment(segment, entry::decodeRows));
+    }
+
+    /** Defers decoded rows. A large segment is sliced at once, since its ranges are no immutable value. */
+    void addSegmentLater(LogEntry.Segment segment, BatchRanges segmentRows) {
+        if (segmentRows.findDecodedBatch() == null) {
+            addSegment(segment, segmentRows);
+        } else {
+            deferredSegments.add(new DeferredSegment(segment, () -> segmentRows));
+        }
+    }
+
+    private void addSegment(LogEntry.Segment segment, BatchRanges segmentRows) {
         segmentRows.visitSlices(span.from(), span.to(), slice -> addSlice(segment, slice));
     }
 
@@ -63,6 +94,9 @@ final class SpanCollector {
     }
 
     List<PartitionView.StreamRows> getRows() {
+        deferredSegments.forEach(deferred ->
+                addSegment(deferred.segment(), deferred.rowsSupplier().get()));
+        deferredSegments.clear();
         return rows;
     }
 }

@@ -162,6 +162,7 @@ final class BoundaryRounder {
                     arrival.originNanos(),
                     arrival.arrivalNanos(),
                     Math.max(1, arrival.maxRowCount()),
+                    arrival.maxByteCount(),
                     Math.max(span.from(), arrival.rowsEnd()));
         }
         long tailStart = Math.max(rest.span().from(), grid.roundDown(span.to()));
@@ -194,6 +195,11 @@ final class BoundaryRounder {
 
     private static LiveArrival withArrivalNanos(LiveArrival arrival, long arrivalNanos) {
         return new LiveArrival(
-                arrival.span(), arrival.originNanos(), arrivalNanos, arrival.maxRowCount(), arrival.rowsEnd());
+                arrival.span(),
+                arrival.originNanos(),
+                arrivalNanos,
+                arrival.maxRowCount(),
+                arrival.maxByteCount(),
+                arrival.rowsEnd());
     }
 }

@@ -143,8 +143,9 @@ public final class InputServer {
 
         @Override
         public void onWritable(Session session) {
-            if (subscription != null) {
-                sendChanges(subscription);
+            PartitionPublisher publisher = subscription == null ? null : publishers.get(subscription.getPartition());
+            if (subscription != null && publisher != null) {
+                publisher.resumeSubscription(subscription);
             }
             responder.resumeFetch();
         }

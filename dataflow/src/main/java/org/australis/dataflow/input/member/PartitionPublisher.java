@@ -2,15 +2,16 @@ package org.australis.dataflow.input.member;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
+import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.ingest.PartitionView;
 import org.australis.transport.session.Session;
@@ -21,6 +22,8 @@ import org.australis.transport.session.Session;
  *
  * <p>It sends to all of them when its committed frontier reaches a multiple of the heartbeat interval in event time, since the steps
  * of heads and most windows end there. Without such a commit, it sends after one interval.
+ *
+ * <p>The subscriptions send in {@linkplain EncodingRound rounds}, of which one runs at a time. So a slow round makes the next one larger.
  */
 final class PartitionPublisher implements PartitionView.Observer {
     /** A commit that is further behind the last live arrival is backlog, and waits for a tick. */
@@ -29,6 +32,7 @@ final class PartitionPublisher implements PartitionView.Observer {
     /** A longer deadline counts as this one, which bounds the wait of stable output for the last cell of a stream that stops. */
     private static final long MAX_DEADLINE_NANOS = 15 * Timestamps.SECOND;
 
+    private final Environment environment;
     private final Clock clock;
     private final Scheduler scheduler;
     private final long intervalNanos;
@@ -46,6 +50,11 @@ final class PartitionPublisher implements PartitionView.Observer {
     private int slowestStream;
     private boolean hasUrgentSubscription;
     private boolean isCommitCheckQueued;
+
+    /** Whether the next round begins by reading the new arrivals and the progress. Otherwise it only serves subscriptions that are behind. */
+    private boolean needsSnapshot;
+
+    private boolean isRoundRunning;
     private boolean isClosed;
 
     PartitionPublisher(
@@ -53,6 +62,7 @@ final class PartitionPublisher implements PartitionView.Observer {
             PartitionView view,
             Supplier<List<TableEntry.Stream>> catalogStreams,
             Runnable urgentChangeListener) {
+        this.environment = environment;
         clock = environment.clock();
         scheduler = environment.scheduler();
         intervalNanos = environment.timeouts().heartbeatIntervalNanos();
@@ -61,7 +71,7 @@ final class PartitionPublisher implements PartitionView.Observer {
         this.urgentChangeListener = urgentChangeListener;
         TimeGrid grid = new TimeGrid(intervalNanos, 0);
         rounder = new BoundaryRounder(view, grid);
-        arrivals = new ArrivalLog(view);
+        arrivals = new ArrivalLog();
         progressReader = new ProgressReader(view, grid);
     }
 
@@ -70,30 +80,68 @@ final class PartitionPublisher implements PartitionView.Observer {
     }
 
     Subscription addSubscription(Session session, InputRequest.Subscribe request) {
-        subscriptions.add(new Subscription(clock, session, request, arrivals));
+        subscriptions.add(new Subscription(environment, session, request, view, arrivals));
         hasUrgentSubscription |= request.isUrgent();
         return subscriptions.getLast();
     }
 
-    /** Sends what has changed to those subscriptions that satisfy {@code condition} and have credit. */
+    /** Sends what has changed to those subscriptions that satisfy {@code condition}, as soon as they have credit. */
     void sendChanges(Predicate<Subscription> condition) {
+        for (Subscription subscription : subscriptions) {
+            if (condition.test(subscription)) {
+                subscription.markDue();
+                needsSnapshot = true;
+            }
+        }
+        runRound();
+    }
+
+    /** Continues a subscription that has lacked credit. */
+    void resumeSubscription(Subscription subscription) {
+        subscription.sendPlannedMessages();
+        if (subscription.needsRound()) {
+            runRound();
+        }
+    }
+
+    private void runRound() {
+        if (isRoundRunning || isClosed) {
+            return;
+        }
+        if (needsSnapshot) {
+            needsSnapshot = false;
+            takeSnapshot();
+        }
+        EncodingRound round = new EncodingRound(environment, view);
+        List<TableEntry.Stream> streams = catalogStreams.get();
+        for (Subscription subscription : subscriptions) {
+            if (subscription.needsRound()) {
+                subscription.planChanges(streams, round);
+            }
+        }
+        isRoundRunning = true;
+        CompletableFuture<?> completion = round.encodeRequests(this::sendPlannedMessages);
+        sendPlannedMessages();
+        Futures.addCallbacks(completion, _ -> endRound(), _ -> close());
+    }
+
+    private void takeSnapshot() {
         long now = clock.monotonicNanos();
-        arrivals.removeExpired(now);
         long inputNanos = now - scheduler.getNetworkLagNanos();
         long deadlineNanos = findMinDeadlineNanos();
+        arrivals.removeExpired(now);
         rounder.publishSpans(inputNanos, deadlineNanos, arrivals::addArrival);
-        List<Subscription> targets = subscriptions.stream()
-                .filter(condition)
-                .filter(Subscription::isWritable)
-                .toList();
-        if (!targets.isEmpty()) {
-            InputMessage.Progress progress = progressReader.readProgress(inputNanos, deadlineNanos);
-            List<TableEntry.Stream> streams = catalogStreams.get();
-            for (Subscription subscription : targets) {
-                subscription.sendCatalogStreams(streams);
-                subscription.sendChanges(view, progress);
-            }
-            arrivals.sealArrivals();
+        arrivals.sealArrivals(progressReader.readProgress(inputNanos, deadlineNanos));
+    }
+
+    private void sendPlannedMessages() {
+        subscriptions.forEach(Subscription::sendPlannedMessages);
+    }
+
+    private void endRound() {
+        isRoundRunning = false;
+        if (needsSnapshot || subscriptions.stream().anyMatch(Subscription::needsRound)) {
+            scheduler.execute(this::runRound);
         }
     }
 
@@ -146,11 +194,9 @@ final class PartitionPublisher implements PartitionView.Observer {
                         <= sentCellIndex;
     }
 
-    /** The subscriptions that have caught up since the last call have shared their encoded rows. */
     private void sendToAll() {
         sentCellIndex = findCommittedCellIndex();
         sendChanges(_ -> true);
-        arrivals.clearCaches();
     }
 
     boolean closeIfUnused() {

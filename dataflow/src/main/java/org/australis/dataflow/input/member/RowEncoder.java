@@ -1,18 +1,17 @@
 package org.australis.dataflow.input.member;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.ingest.PartitionView;
-import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 
 /**
@@ -21,41 +20,51 @@ import org.australis.ingest.state.StreamSpan;
  * @param partRowCount a span with more selected rows is divided, as if they were evenly spaced
  */
 record RowEncoder(TableDefinition table, Selection selection, int partRowCount) {
-    /**
-     * Returns disjoint parts that cover {@code span}. A reader can tell the stream of each row: from the stream column or, in a
-     * table without one, because a part with rows has one stream.
-     */
+    /** Returns the selected rows of {@code span} as one part, whatever their number. */
+    EncodedRows encodeRows(StreamSpan span, List<PartitionView.StreamRows> rows) {
+        return EncodedRows.encodeBatch(Batch.concatenate(listSelectedBatches(span, rows)));
+    }
+
+    /** Returns disjoint parts that cover {@code span}. */
     <T> List<T> encodeSpan(
             StreamSpan span, List<PartitionView.StreamRows> rows, BiFunction<StreamSpan, EncodedRows, T> partFactory) {
-        Map<StreamSet, List<Batch>> batchesByStreams = new LinkedHashMap<>();
-        for (PartitionView.StreamRows part : rows) {
+        List<Batch> batches = listSelectedBatches(span, rows);
+        List<T> parts = new ArrayList<>();
+        long from = span.from();
+        for (long to : listPartEnds(batches, span.to())) {
+            List<Batch> slices = new ArrayList<>();
+            for (Batch batch : batches) {
+                slices.add(from == span.from() && to == span.to() ? batch : batch.slice(from, to));
+            }
+            parts.add(partFactory.apply(
+                    new StreamSpan(span.streams(), from, to), EncodedRows.encodeBatch(Batch.concatenate(slices))));
+            from = to;
+        }
+        return parts;
+    }
+
+    /** A reader can tell the stream of each row. So in a table without a stream column, the rows of several streams get their indexes as a last column. */
+    private List<Batch> listSelectedBatches(StreamSpan span, List<PartitionView.StreamRows> rows) {
+        boolean needsIndexes = table.streamColumn() < 0 && span.streams().cardinality() > 1;
+        List<Batch> batches = new ArrayList<>();
+        for (PartitionView.StreamRows part : rows.reversed()) {
             Batch selectedRows = selection.selectRows(part.rows());
             if (!selectedRows.isEmpty()) {
-                batchesByStreams
-                        .computeIfAbsent(
-                                table.streamColumn() < 0 ? part.streams() : span.streams(), _ -> new ArrayList<>())
-                        .add(selectedRows);
+                batches.add(
+                        needsIndexes
+                                ? appendIndexColumn(selectedRows, part.streams().nextSetBit(0))
+                                : selectedRows);
             }
         }
-        StreamSet emptyStreams = span.streams().createCopy();
-        batchesByStreams.keySet().forEach(emptyStreams::andNot);
-        if (!emptyStreams.isEmpty()) {
-            batchesByStreams.put(emptyStreams, List.of());
-        }
-        List<T> parts = new ArrayList<>();
-        batchesByStreams.forEach((streams, batches) -> {
-            long from = span.from();
-            for (long to : listPartEnds(batches, span.to())) {
-                List<Batch> slices = new ArrayList<>();
-                for (Batch batch : batches.reversed()) {
-                    slices.add(from == span.from() && to == span.to() ? batch : batch.slice(from, to));
-                }
-                parts.add(partFactory.apply(
-                        new StreamSpan(streams, from, to), EncodedRows.encodeBatch(Batch.concatenate(slices))));
-                from = to;
-            }
-        });
-        return parts;
+        return batches;
+    }
+
+    private static Batch appendIndexColumn(Batch rows, int streamIndex) {
+        int[] indexes = new int[rows.rowCount()];
+        Arrays.fill(indexes, streamIndex);
+        Column[] columns = Arrays.copyOf(rows.columns(), rows.columns().length + 1);
+        columns[columns.length - 1] = new Column.Ints(indexes, null);
+        return new Batch(rows.rowCount(), rows.times(), columns);
     }
 
     /** Returns the selected rows as one batch, whatever their number and their streams. */
