@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Capacities;
+import org.australis.core.storage.ImmutableFile;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -18,12 +19,16 @@ import org.australis.engine.operator.Operator;
 import org.australis.engine.operator.SelectionReader;
 import org.australis.engine.operator.TableReader;
 import org.australis.engine.state.RowSelection;
+import org.australis.engine.store.KeyedStore;
 import org.jspecify.annotations.Nullable;
 
 /** Pushes batches through one instance of an {@link OperatorGraph}, and enforces its memory quota. */
 final class OperatorPipeline implements Pipeline {
     /** Covers the state format of every operator. */
     private static final int CHECKPOINT_VERSION = 4;
+
+    /** Has the state of all stores after that of the operators. It is written only if a store has entries. */
+    private static final int STORES_CHECKPOINT_VERSION = 5;
 
     /** Differs only in the sealed panes, whose reader tells the forms apart. */
     private static final int MIN_CHECKPOINT_VERSION = 3;
@@ -384,19 +389,55 @@ final class OperatorPipeline implements Pipeline {
     public void writeCheckpoint(WireWriter writer) {
         checkAtBoundary("writeCheckpoint");
         acquireOperators();
-        writer.writeVarLong(CHECKPOINT_VERSION);
+        boolean hasStoredEntries = streamStores().anyMatch(store -> !store.isEmpty());
+        writer.writeVarLong(hasStoredEntries ? STORES_CHECKPOINT_VERSION : CHECKPOINT_VERSION);
         writer.writeVarLong(operators.length);
         writer.writeLong(lastBoundary);
         for (Operator operator : operators) {
             operator.writeState(writer);
         }
+        if (hasStoredEntries) {
+            streamStores().forEach(store -> store.writeState(writer));
+        }
+    }
+
+    @Override
+    public List<ImmutableFile> listFiles() {
+        return streamStores().flatMap(store -> store.listFiles().stream()).toList();
+    }
+
+    @Override
+    public long countFileBytes() {
+        long total = 0;
+        for (Operator operator : operators) {
+            for (KeyedStore store : operator.listStores()) {
+                total += store.getFileBytes();
+            }
+        }
+        return total;
+    }
+
+    @Override
+    public boolean mayBlock() {
+        for (Operator operator : operators) {
+            for (KeyedStore store : operator.listStores()) {
+                if (store.mayBlock() || store.shouldTakeState(operator.estimateStateBytes())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private Stream<KeyedStore> streamStores() {
+        return Stream.of(operators).flatMap(operator -> operator.listStores().stream());
     }
 
     void readCheckpoint(WireReader reader) {
         long version = reader.readVarLong();
-        if (version < MIN_CHECKPOINT_VERSION || version > CHECKPOINT_VERSION) {
+        if (version < MIN_CHECKPOINT_VERSION || version > STORES_CHECKPOINT_VERSION) {
             throw reader.createError("pipeline checkpoint has version " + version + "; expected "
-                    + MIN_CHECKPOINT_VERSION + " to " + CHECKPOINT_VERSION);
+                    + MIN_CHECKPOINT_VERSION + " to " + STORES_CHECKPOINT_VERSION);
         }
         long operatorCount = reader.readVarLong();
         if (operatorCount != operators.length) {
@@ -407,6 +448,9 @@ final class OperatorPipeline implements Pipeline {
         try {
             for (Operator operator : operators) {
                 operator.readState(reader);
+            }
+            if (version == STORES_CHECKPOINT_VERSION) {
+                streamStores().forEach(store -> store.readState(reader));
             }
         } catch (RuntimeException exception) {
             // Batches describe their own columns, so one that does not fit the plan fails only where an operator uses

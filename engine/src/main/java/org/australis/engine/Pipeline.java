@@ -2,6 +2,7 @@ package org.australis.engine;
 
 import java.util.List;
 import org.australis.core.batch.Batch;
+import org.australis.core.storage.ImmutableFile;
 import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,16 @@ public interface Pipeline {
     /** Writes the state, which counts as a use for {@link #fork}. Call it only between {@link #advance} and the next {@link #accept}. */
     void writeCheckpoint(WireWriter writer);
 
+    /** Returns the size of the state on the heap. */
     long estimateStateBytes();
+
+    /** Returns the files that {@link #writeCheckpoint} refers to, from the oldest of each store. */
+    List<ImmutableFile> listFiles();
+
+    long countFileBytes();
+
+    /** Returns whether the next step may wait for the disk, and so must not run on an event loop. */
+    boolean mayBlock();
 
     /** Returns the part of the state that a {@link #fork} copies in its first step. */
     long estimateForkBytes();

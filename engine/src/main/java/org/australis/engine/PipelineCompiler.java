@@ -145,14 +145,14 @@ public final class PipelineCompiler {
             case PlanNode.WindowAssign assign -> () -> new WindowAssignOperator(assign, queryStart, isOutputRetained);
             case PlanNode.SessionAssign session -> () -> new SessionOperator(session, queryStart);
             case PlanNode.ClusterAssign cluster -> () -> new SessionOperator(cluster, queryStart);
-            case PlanNode.Throttle throttle -> () -> new ThrottleOperator(throttle, queryStart);
-            case PlanNode.OrderedOver over -> () -> new OrderedOverOperator(over, queryStart);
+            case PlanNode.Throttle throttle -> () -> new ThrottleOperator(throttle, queryStart, options.storeFiles());
+            case PlanNode.OrderedOver over -> () -> new OrderedOverOperator(over, queryStart, options.storeFiles());
             case PlanNode.WindowAggregate aggregate ->
                 () -> new WindowAggregateOperator(aggregate, queryStart, options.memoryQuotaBytes(), null);
             case PlanNode.GroupAggregate aggregate ->
                 () -> new GroupAggregateOperator(aggregate, options.memoryQuotaBytes());
             case PlanNode.TopN topN -> () -> new TopNOperator(topN);
-            case PlanNode.Over over -> () -> new OverOperator(over);
+            case PlanNode.Over over -> () -> new OverOperator(over, options.storeFiles());
             case PlanNode.IntervalJoin join ->
                 join.limit() == null ? IntervalJoinOperator.compile(join) : LookupJoinOperator.compile(join);
             case PlanNode.TemporalJoin join -> LookupJoinOperator.compile(join);

@@ -3,6 +3,8 @@ package org.australis.engine;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.australis.core.batch.Batch;
+import org.australis.engine.store.StoreFiles;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a plan needs beyond itself.
@@ -10,9 +12,20 @@ import org.australis.core.batch.Batch;
  * @param queryStart the query's start, or {@code Timestamps.BEGINNING}
  * @param referenceTables the rows of the reference tables, by name
  * @param isStateScarce whether the state of all pipelines of the process is near its quota; any thread may call it
+ * @param storeFiles receives large keyed state, which otherwise stays on the heap
  */
 public record PipelineOptions(
-        long queryStart, Map<String, Batch> referenceTables, long memoryQuotaBytes, BooleanSupplier isStateScarce) {
+        long queryStart,
+        Map<String, Batch> referenceTables,
+        long memoryQuotaBytes,
+        BooleanSupplier isStateScarce,
+        @Nullable StoreFiles storeFiles) {
+    /** Creates the options of a pipeline without files. */
+    public PipelineOptions(
+            long queryStart, Map<String, Batch> referenceTables, long memoryQuotaBytes, BooleanSupplier isStateScarce) {
+        this(queryStart, referenceTables, memoryQuotaBytes, isStateScarce, null);
+    }
+
     /** Creates the options of a pipeline that has no other quota than its own. */
     public PipelineOptions(long queryStart, Map<String, Batch> referenceTables, long memoryQuotaBytes) {
         this(queryStart, referenceTables, memoryQuotaBytes, () -> false);

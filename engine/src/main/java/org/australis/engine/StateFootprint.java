@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import org.australis.engine.operator.Operator;
 
 /**
@@ -21,11 +22,13 @@ public final class StateFootprint {
     StateFootprint(Operator[] operators) {
         for (Operator operator : operators) {
             mutableBytes += operator.estimateStateBytes();
-            operator.visitImmutableParts((part, byteCount) -> {
+            ObjLongConsumer<Object> visitor = (part, byteCount) -> {
                 parts.add(part);
                 partSizes.add(byteCount);
                 mutableBytes -= byteCount;
-            });
+            };
+            operator.visitImmutableParts(visitor);
+            operator.listStores().forEach(store -> store.visitImmutableParts(visitor));
         }
         // Another pipeline may have added an index to a part since its operator measured it.
         mutableBytes = Math.max(0, mutableBytes);

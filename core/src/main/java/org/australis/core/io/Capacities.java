@@ -10,9 +10,16 @@ package org.australis.core.io;
  * @param chunkBytes the size of an ingest log's files, which is the unit of trimming and of copying history
  * @param spoolQuotaBytes the input that a blocked replica stores; it fetches the rest again (journal/spool-quota.md)
  * @param heapBytes the memory from which the quotas of fragments are derived
+ * @param maxHeapStateBytes the size from which an operator with a long lookback keeps its state in files
  */
 public record Capacities(
-        int stepRowCount, int creditBytes, int blockBytes, long chunkBytes, long spoolQuotaBytes, long heapBytes) {
+        int stepRowCount,
+        int creditBytes,
+        int blockBytes,
+        long chunkBytes,
+        long spoolQuotaBytes,
+        long heapBytes,
+        long maxHeapStateBytes) {
     public static final Capacities DEFAULT = new Capacities(
             16_384, 4 << 20, 64 << 10, 32 << 20, 96 << 20, Runtime.getRuntime().maxMemory());
 
@@ -22,18 +29,38 @@ public record Capacities(
     /** The classes, connections and compiled queries of a node, which no quota counts. */
     private static final long NODE_OBJECT_BYTES = 20 << 20;
 
+    /** Each fork and checkpoint copies the state on the heap, so even a large heap keeps little of it. */
+    public Capacities(
+            int stepRowCount, int creditBytes, int blockBytes, long chunkBytes, long spoolQuotaBytes, long heapBytes) {
+        this(
+                stepRowCount,
+                creditBytes,
+                blockBytes,
+                chunkBytes,
+                spoolQuotaBytes,
+                heapBytes,
+                Math.min(32 << 20, heapBytes / 32));
+    }
+
     /**
      * Returns these capacities for a node. Its quotas and the copies of one large step take up to 7/8 of {@code heapBytes}, so that is reduced
      * if the rest would not hold the node's own objects.
      */
     public Capacities reserveNodeObjects() {
         long usableBytes = Math.clamp((heapBytes - NODE_OBJECT_BYTES) / 7 * 8, heapBytes / 2, heapBytes);
-        return new Capacities(stepRowCount, creditBytes, blockBytes, chunkBytes, spoolQuotaBytes, usableBytes);
+        return new Capacities(
+                stepRowCount, creditBytes, blockBytes, chunkBytes, spoolQuotaBytes, usableBytes, maxHeapStateBytes);
     }
 
     /** Returns these capacities with other sizes of files and spools. */
     public Capacities withDiskSizes(long newChunkBytes, long newSpoolQuotaBytes) {
-        return new Capacities(stepRowCount, creditBytes, blockBytes, newChunkBytes, newSpoolQuotaBytes, heapBytes);
+        return new Capacities(
+                stepRowCount, creditBytes, blockBytes, newChunkBytes, newSpoolQuotaBytes, heapBytes, maxHeapStateBytes);
+    }
+
+    public Capacities withMaxHeapStateBytes(long newMaxHeapStateBytes) {
+        return new Capacities(
+                stepRowCount, creditBytes, blockBytes, chunkBytes, spoolQuotaBytes, heapBytes, newMaxHeapStateBytes);
     }
 
     /** Returns how much a transfer reads from the disk at once. Each read costs two thread switches. */

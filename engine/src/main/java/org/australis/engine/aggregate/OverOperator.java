@@ -1,5 +1,6 @@
 package org.australis.engine.aggregate;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -9,12 +10,15 @@ import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.PendingRows;
+import org.australis.engine.store.KeyedStore;
+import org.australis.engine.store.StoreFiles;
 import org.jspecify.annotations.Nullable;
 
-/** Executes {@link PlanNode.Over} in amortized constant time per row, whatever the length of the range. */
+/** Executes {@link PlanNode.Over} in amortized constant time per row, whatever the length of the range. Many rows of a long range move to {@link StoredFrames}, until all have expired. */
 public final class OverOperator implements Operator {
     private final PlanNode.Over node;
     private final PendingRows pendingRows;
+    private final StoredFrames storedFrames;
     /** Null until the first advance, so that a fork only shares {@link #history}. */
     private @Nullable SlidingFrame frame;
     /** The emitted rows from which the frame is built while it is null. */
@@ -22,8 +26,13 @@ public final class OverOperator implements Operator {
 
     private long errorCount;
 
-    public OverOperator(PlanNode.Over node) {
+    public OverOperator(PlanNode.Over node, @Nullable StoreFiles files) {
+        this(node, new StoredFrames(node, files));
+    }
+
+    private OverOperator(PlanNode.Over node, StoredFrames storedFrames) {
         this.node = node;
+        this.storedFrames = storedFrames;
         pendingRows = new PendingRows(node.time().index());
     }
 
@@ -34,9 +43,22 @@ public final class OverOperator implements Operator {
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
-        SlidingFrame current = frame != null ? frame : rebuildFrame();
         long timeLimit = Timestamps.subtract(boundary, node.time().maxOffset());
         Batch batch = pendingRows.removeBefore(timeLimit);
+        KeyedStore store = storedFrames.getStore();
+        if (store.shouldTakeState(estimateFrameBytes())) {
+            Batch rows = getStoredRows();
+            int firstRow = getExpiredRowCount();
+            frame = null;
+            history = Batch.EMPTY;
+            store.append(rows.copyRange(firstRow, rows.rowCount()));
+        }
+        if (!store.isEmpty()) {
+            errorCount += batch.isEmpty() ? 0 : storedFrames.aggregateRows(batch, output);
+            storedFrames.expireRowsBefore(Timestamps.subtract(timeLimit, node.preceding()));
+            return;
+        }
+        SlidingFrame current = frame != null ? frame : rebuildFrame();
         if (!batch.isEmpty()) {
             current.aggregateRows(batch, output);
             errorCount += current.getErrorCount();
@@ -49,7 +71,7 @@ public final class OverOperator implements Operator {
 
     @Override
     public Operator fork() {
-        OverOperator copy = new OverOperator(node);
+        OverOperator copy = new OverOperator(node, new StoredFrames(storedFrames));
         copy.pendingRows.copyFrom(pendingRows);
         copy.history = getStoredRows();
         copy.errorCount = errorCount;
@@ -72,7 +94,12 @@ public final class OverOperator implements Operator {
 
     @Override
     public long estimateStateBytes() {
-        return pendingRows.estimateBytes() + (frame != null ? frame.estimateBytes() : history.estimateBytes());
+        return pendingRows.estimateBytes() + estimateFrameBytes() + storedFrames.estimateBytes();
+    }
+
+    @Override
+    public List<KeyedStore> listStores() {
+        return List.of(storedFrames.getStore());
     }
 
     @Override
@@ -84,7 +111,7 @@ public final class OverOperator implements Operator {
     public long estimateExpiredBytes() {
         Batch rows = getStoredRows();
         double share = (double) rows.estimateRangeBytes(0, getExpiredRowCount()) / Math.max(1, rows.estimateBytes());
-        return (long) (share * (estimateStateBytes() - pendingRows.estimateBytes()));
+        return (long) (share * estimateFrameBytes());
     }
 
     @Override
@@ -97,6 +124,10 @@ public final class OverOperator implements Operator {
     @Override
     public long getErrorCount() {
         return errorCount;
+    }
+
+    private long estimateFrameBytes() {
+        return frame != null ? frame.estimateBytes() : history.estimateBytes();
     }
 
     private Batch getStoredRows() {

@@ -69,6 +69,15 @@ final class SlidingFrame {
                 output);
     }
 
+    /** Adds {@link FrameSummary#totals} to a frame of one partition. Those rows never expire. */
+    void addTotals(List<Batch> totals) {
+        for (int index = 0; index < aggregates.length; index++) {
+            if (!totals.get(index).isEmpty()) {
+                ((SlidingTotal) aggregates[index]).addTotal(totals.get(index));
+            }
+        }
+    }
+
     private void appendResults(int row, List<ColumnBuilder> results) {
         // The frame of a row includes its peers: the rows with the same time.
         addRowsThrough(rows.times()[row]);

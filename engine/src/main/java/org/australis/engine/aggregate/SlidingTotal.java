@@ -21,7 +21,7 @@ final class SlidingTotal implements SlidingAggregate {
 
     private final IntArrayList rowPairs = new IntArrayList();
     private int[] pairRowCounts = {};
-    private int[] valueCounts = {};
+    private long[] valueCounts = {};
     private Batch rows = Batch.EMPTY;
 
     SlidingTotal(AggregateCall call) {
@@ -34,12 +34,7 @@ final class SlidingTotal implements SlidingAggregate {
     @Override
     public void appendRows(Batch rows, Batch newRows, int[] partitions, int partitionCapacity) {
         this.rows = rows;
-        if (partitionCapacity > valueCounts.length) {
-            valueCounts = Arrays.copyOf(valueCounts, partitionCapacity);
-            if (sums != null) {
-                sums.resize(partitionCapacity);
-            }
-        }
+        reservePartitions(partitionCapacity);
         if (pairs != null) {
             Column[] columns = {new Column.Ints(partitions, null), newRows.getColumn(call.argument())};
             rowPairs.addElements(rowPairs.size(), pairs.assignIds(columns, partitions.length));
@@ -72,9 +67,35 @@ final class SlidingTotal implements SlidingAggregate {
 
     @Override
     public long estimateBytes() {
-        return (long) Integer.BYTES * (valueCounts.length + rowPairs.size() + pairRowCounts.length)
+        return (long) Integer.BYTES * (2L * valueCounts.length + rowPairs.size() + pairRowCounts.length)
                 + (sums == null ? 0 : sums.estimateBytes())
                 + (pairs == null ? 0 : pairs.estimateBytes());
+    }
+
+    /** Returns the state of partition 0 of a call without DISTINCT, as one row whose time is the count. */
+    Batch exportTotal() {
+        return new Batch(
+                1,
+                new long[] {valueCounts[0]},
+                sums == null ? new Column[0] : sums.exportStates(1).toArray(Column[]::new));
+    }
+
+    /** Adds a result of {@link #exportTotal} to partition 0 for good. */
+    void addTotal(Batch total) {
+        reservePartitions(1);
+        valueCounts[0] += total.times()[0];
+        if (sums != null) {
+            sums.mergeStates(new GroupedRows(new int[1], new int[1], 1), total, 0);
+        }
+    }
+
+    private void reservePartitions(int partitionCapacity) {
+        if (partitionCapacity > valueCounts.length) {
+            valueCounts = Arrays.copyOf(valueCounts, partitionCapacity);
+            if (sums != null) {
+                sums.resize(partitionCapacity);
+            }
+        }
     }
 
     private void updateTotal(int partition, int row, int sign) {

@@ -179,7 +179,7 @@ final class SortedPartitions {
         return selectedRows;
     }
 
-    private static int computeHistoryLength(PlanNode.OrderedOver node) {
+    static int computeHistoryLength(PlanNode.OrderedOver node) {
         return node.hasTimeKey()
                 ? 0
                 : node.calls().stream()

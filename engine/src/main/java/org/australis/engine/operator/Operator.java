@@ -1,11 +1,13 @@
 package org.australis.engine.operator;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.engine.store.KeyedStore;
 
 /**
  * A deterministic state machine over batches and boundaries. Input rows arrive in any order between two boundaries.
@@ -24,6 +26,14 @@ public interface Operator {
 
     /** Passes each large object that forks share to {@code visitor}, with its part of {@link #estimateStateBytes}. */
     default void visitImmutableParts(ObjLongConsumer<Object> visitor) {}
+
+    /**
+     * Returns the stores of this operator, always as many. The pipeline writes and restores them after {@link #writeState} and {@link #readState},
+     * and visits their immutable parts. The operator forks them, and counts them in {@link #estimateStateBytes}.
+     */
+    default List<KeyedStore> listStores() {
+        return List.of();
+    }
 
     /** It may reorganize the state, so no other thread may use or fork the operator meanwhile. */
     void writeState(WireWriter writer);

@@ -19,7 +19,7 @@ final class HoldOffTable {
     private final LongArrayList endTimes;
     private final int initialKeyCount;
 
-    /** Creates a table from a result of {@link #exportState}. */
+    /** Creates a table from a batch of distinct keys, like a result of {@link #exportState}. */
     HoldOffTable(PlanNode.Throttle node, Batch state) {
         this.node = node;
         initialKeyCount = state.rowCount();

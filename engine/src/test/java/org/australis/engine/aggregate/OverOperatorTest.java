@@ -36,14 +36,14 @@ class OverOperatorTest {
                         RandomRows.concatenateLists(row.values(), ReferenceAggregates.evaluateCalls(calls, frame))));
             }
         }
-        RandomRows.verifyOperator(() -> new OverOperator(node), node, seed, rows, expected);
+        RandomRows.verifyOperator(() -> new OverOperator(node, null), node, seed, rows, expected);
     }
 
     @Test
     void expiredRowsAndKeysAreReleased() {
         PlanNode.Over node = new PlanNode.Over(
                 RandomRows.INPUT, new TimeColumn(0, 0), List.of(RandomRows.INT), 10, ReferenceAggregates.drawCalls(1));
-        Operator operator = new OverOperator(node);
+        Operator operator = new OverOperator(node, null);
         for (long time = 0; time < 5000; time++) {
             TestRow row = TestRow.of(time, time, (int) time, time, 1.0, "key " + time, time, 1.0);
             operator.accept(0, TestRow.toBatch(RandomRows.SCHEMA, List.of(row)), _ -> {});

@@ -70,7 +70,7 @@ public final class ReferenceAggregates {
     }
 
     /** Draws an eighth of all calls, so that tests cover different sharing of states. */
-    static List<AggregateCall> drawCalls(long seed) {
+    public static List<AggregateCall> drawCalls(long seed) {
         List<AggregateCall> calls = listAllCalls();
         Collections.shuffle(calls, new SplittableRandom(seed));
         return calls.subList(0, calls.size() / 8);

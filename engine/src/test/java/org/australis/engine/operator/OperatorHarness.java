@@ -78,9 +78,11 @@ public final class OperatorHarness {
     private Operator restoreCheckpoint(Operator operator) {
         WireWriter writer = new WireWriter();
         operator.writeState(writer);
+        operator.listStores().forEach(store -> store.writeState(writer));
         WireReader reader = new WireReader(writer.toByteArray());
         Operator restored = factory.get();
         restored.readState(reader);
+        restored.listStores().forEach(store -> store.readState(reader));
         assertThat(reader.remaining()).as("unread checkpoint bytes").isZero();
         return restored;
     }

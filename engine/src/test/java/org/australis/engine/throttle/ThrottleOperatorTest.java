@@ -42,6 +42,6 @@ class ThrottleOperatorTest {
                 }
             }
         }
-        RandomRows.verifyOperator(() -> new ThrottleOperator(node, queryStart), node, seed, rows, expected);
+        RandomRows.verifyOperator(() -> new ThrottleOperator(node, queryStart, null), node, seed, rows, expected);
     }
 }

@@ -115,7 +115,7 @@ public final class OperatorBenchmark {
         }
         List<AggregateCall> calls = List.of(createCall(Kind.AVG, SNR), createCall(Kind.MAX, DM));
         PlanNode.Over over = new PlanNode.Over(INPUT, TIME, List.of(CELL), 10 * SECOND, calls);
-        measureOperator("OVER 10 s", () -> new OverOperator(over), rows);
+        measureOperator("OVER 10 s", () -> new OverOperator(over, null), rows);
         PlanNode.SessionAssign session = new PlanNode.SessionAssign(INPUT, TIME, List.of(CELL), SECOND / 500);
         measureOperator("sessions", () -> new SessionOperator(session, 0), rows);
     }
