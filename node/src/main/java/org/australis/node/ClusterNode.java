@@ -200,6 +200,10 @@ public final class ClusterNode {
         return fragments.getWorkMeter().listTotals();
     }
 
+    public List<WorkMeter.WaitTotal> listWaitTotals() {
+        return fragments.getWorkMeter().listWaitTotals();
+    }
+
     public void setStepListener(Consumer<WorkMeter.Step> listener) {
         fragments.getWorkMeter().setStepListener(listener);
     }

@@ -87,6 +87,7 @@ final class NodeMetrics {
         metrics.add(createWorkCounter("australis_steps", "Steps of lanes.", totals, WorkMeter.Total::stepCount));
         metrics.add(
                 createWorkCounter("australis_step_rows", "Input rows of steps.", totals, WorkMeter.Total::rowCount));
+        metrics.add(createWaitCounter(process.compute(node::listWaitTotals).join()));
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
             PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(metrics));
@@ -287,6 +288,21 @@ final class NodeMetrics {
                         "purpose",
                         total.purpose().name().toLowerCase(Locale.ROOT)))
                 .value((double) value.applyAsLong(total))
+                .build()));
+        return counter.build();
+    }
+
+    private static MetricSnapshot createWaitCounter(List<WorkMeter.WaitTotal> totals) {
+        CounterSnapshot.Builder counter = CounterSnapshot.builder()
+                .name("australis_lane_wait_seconds")
+                .help("The time of all lanes, by what they have waited for.");
+        totals.forEach(total -> counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                .labels(Labels.of(
+                        "lane",
+                        total.isStable() ? "stable" : "tentative",
+                        "reason",
+                        total.reason().name().toLowerCase(Locale.ROOT)))
+                .value(toSeconds(total.durationNanos()))
                 .build()));
         return counter.build();
     }

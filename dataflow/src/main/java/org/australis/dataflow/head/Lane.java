@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.dataflow.step.WaitTimer;
 import java.util.function.UnaryOperator;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.StreamSet;
@@ -26,6 +27,7 @@ final class Lane {
     private final int number;
     private final long lookback;
     private final StreamSpans absences;
+    private final WaitTimer waits = new WaitTimer();
 
     /** What the unfinished step lacks. */
     private StreamSpans stepAbsences = new StreamSpans();
@@ -69,6 +71,10 @@ final class Lane {
     /** It is unique in a {@link LaneSet}, and ascends with each fork. */
     int getNumber() {
         return number;
+    }
+
+    WaitTimer getWaits() {
+        return waits;
     }
 
     State getState() {

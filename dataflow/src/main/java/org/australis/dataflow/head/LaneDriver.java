@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.dataflow.step.WaitReason;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Clock;
@@ -175,6 +176,13 @@ final class LaneDriver implements StepExecutor.Listener {
     }
 
     @Override
+    public void onWait(Lane lane, WaitReason reason) {
+        WaitReason previousReason = lane.getWaits().getReason();
+        long durationNanos = lane.getWaits().recordReason(reason, clock.monotonicNanos());
+        context.resources().meter().recordWait(isStable(lane), previousReason, durationNanos);
+    }
+
+    @Override
     public void prepareChunk(LaneStep step) {
         WorkMeter.Purpose purpose = step.getLane().equals(lanes.getForemostLane())
                 ? WorkMeter.Purpose.TENTATIVE
@@ -214,6 +222,7 @@ final class LaneDriver implements StepExecutor.Listener {
             }
             if (!isClosed && slice == null && chunk.boundary() == step.getEnd()) {
                 state.endStep();
+                onWait(step.getLane(), WaitReason.INPUT);
                 lanes.recordStep(step.getLane(), step.getEnd(), clock.monotonicNanos());
                 LOG.trace("{} has advanced {}", state.getProgram().getStage().name(), step.getLane());
             }
@@ -290,20 +299,39 @@ final class LaneDriver implements StepExecutor.Listener {
                         || policy.isAboutToBeReplaced(lane))) {
             state.endStep();
         }
+        WaitReason blockReason = WaitReason.CPU;
         if (lane.getState() == Lane.State.FETCHING || (lane.getState() == Lane.State.BLOCKED && !mustYield)) {
             StepPlan plan = isStandby() && isStable(lane) ? null : lanes.planStep(lane);
             LaneStep fetchingStep = state.getStep();
             if (fetchingStep != null && (plan == null || isReadOutdated(fetchingStep, plan))) {
                 state.endStep();
             }
-            if (plan != null && state.getStep() == null && !mustYield) {
-                tryBeginStep(state, plan);
+            if (plan == null) {
+                blockReason = classifyMissingStep(lane);
+            } else if (state.getStep() == null && !mustYield) {
+                blockReason = tryBeginStep(state, plan);
             }
         }
         LaneStep step = state.getStep();
         if (step != null && lane.getState() == Lane.State.RUNNABLE) {
             executor.submitStep(step);
         }
+        onWait(lane, lane.getState() == Lane.State.BLOCKED ? blockReason : lane.getWaits().getReason());
+    }
+
+    private WaitReason classifyMissingStep(Lane lane) {
+        if (!isStable(lane)) {
+            return WaitReason.INPUT;
+        }
+        long cursor = lane.getCursor();
+        if (cursor < union.getStableFrontier()) {
+            return WaitReason.REPLAY;
+        }
+        return lanes.isStableLaneLate()
+                        && union.getInputs().findCommittedFrontier() <= cursor
+                        && union.findCoverage(cursor, cursor + 1).unavailable().isEmpty()
+                ? WaitReason.COMMIT
+                : WaitReason.INPUT;
     }
 
     /** Returns whether a read waits for input that has become absent, or at too low a priority. */
@@ -312,12 +340,13 @@ final class LaneDriver implements StepExecutor.Listener {
                 || (step.isBacklogRead() && !policy.findPriority(step.getLane()).isBacklog());
     }
 
-    private void tryBeginStep(LaneState state, StepPlan plan) {
+    /** Returns why the lane waits if no step has begun. */
+    private WaitReason tryBeginStep(LaneState state, StepPlan plan) {
         Lane lane = state.getLane();
         long startNanos = policy.findStartNanos(lane, plan);
         if (startNanos > clock.monotonicNanos()) {
             context.ticker().requestTickAt(startNanos);
-            return;
+            return policy.isSlowedDown(lane) ? WaitReason.CPU : WaitReason.INPUT;
         }
         if (replay != null
                 && isStable(lane)
@@ -325,7 +354,7 @@ final class LaneDriver implements StepExecutor.Listener {
                 // Output is not confirmed before an awaited warm-up, so a lane that has no slice to read must do it
                 // itself.
                 && (tryBeginSliceStep(replay, state) || !isWarmUpAwaited())) {
-            return;
+            return WaitReason.REPLAY;
         }
         Label label = isStable(lane) ? Label.STABLE : labelStep(state, plan);
         long limit = Math.min(
@@ -333,7 +362,7 @@ final class LaneDriver implements StepExecutor.Listener {
                 isStable(lane) ? findStableStepLimit() : state.getLabeler().getExpiry());
         limit = union.getHooks().limitStep(lane, Math.min(limit, plan.limit()));
         if (limit <= plan.from()) {
-            return;
+            return WaitReason.INPUT;
         }
         StepPlan limitedPlan = plan.limitEnd(limit);
         boolean isBacklog = policy.findPriority(lane).isBacklog();
@@ -344,7 +373,8 @@ final class LaneDriver implements StepExecutor.Listener {
                         isStable(lane),
                         isBacklog,
                         union.getHooks().readProducerRows(limitedPlan));
-        beginStep(new LaneStep(state, limitedPlan, label, read, isBacklog), read);
+        beginStep(new LaneStep(state, limitedPlan, label, read, isBacklog), read, WaitReason.FETCH);
+        return WaitReason.INPUT;
     }
 
     private boolean tryBeginSliceStep(BacklogSource source, LaneState state) {
@@ -368,12 +398,13 @@ final class LaneDriver implements StepExecutor.Listener {
                         Label.STABLE,
                         read,
                         policy.findPriority(state.getLane()).isBacklog()),
-                read);
+                read, WaitReason.REPLAY);
         return true;
     }
 
-    private void beginStep(LaneStep step, CompletableFuture<StepInput> read) {
+    private void beginStep(LaneStep step, CompletableFuture<StepInput> read, WaitReason readReason) {
         step.getState().beginStep(step);
+        onWait(step.getLane(), readReason);
         Futures.addCallbacks(
                 read,
                 input -> {

@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.dataflow.step.WaitReason;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,6 +25,9 @@ final class StepExecutor {
     /** The owner of the lanes. All calls are on the event loop. */
     interface Listener {
         StepPriority findPriority(Lane lane);
+
+        /** A runnable step waits for {@code reason} from now on. */
+        void onWait(Lane lane, WaitReason reason);
 
         /** Precedes each chunk. */
         void prepareChunk(LaneStep step);
@@ -121,6 +125,10 @@ final class StepExecutor {
         LaneStep step = request.step;
         removeRequest(step);
         requests.put(step, request);
+        // A step that was refused for its memory is submitted again at each update.
+        if (step.getLane().getWaits().getReason() != WaitReason.MEMORY) {
+            listener.onWait(step.getLane(), WaitReason.CPU);
+        }
         request.waitingBytes = step.isStarted() ? step.getState().getOperators().estimateInputBytes() : 0;
         getSlots(request).addWaitingBytes(request.waitingBytes);
     }
@@ -159,12 +167,14 @@ final class StepExecutor {
             // The head submits the step again at its next update.
             releaseSlot(backlogSlot);
             removeRequest(step);
+            listener.onWait(step.getLane(), WaitReason.MEMORY);
             return;
         }
         listener.prepareChunk(step);
         long estimatedNanos =
                 getCost(request).estimateTypicalNanos(step.getRowCount(), step.getPosition(), step.getEnd());
         if (backlogSlot == null && !step.isStarted() && resources.liveSlots().isMemoryScarce()) {
+            listener.onWait(step.getLane(), WaitReason.MEMORY);
             requestWorker(request, false);
         } else if (loopBudget.canRunStep(
                 getCost(request).estimateNanos(step.getRowCount(), step.getPosition(), step.getEnd()))) {
@@ -250,6 +260,7 @@ final class StepExecutor {
 
     private Supplier<Result> beginChunk(Request request, boolean allowsLargeOutput) {
         removeRequest(request.step);
+        listener.onWait(request.step.getLane(), WaitReason.NONE);
         Supplier<Optional<LaneStep.Chunk>> computation = request.step.beginChunk(allowsLargeOutput);
         return () -> {
             long startNanos = clock.monotonicNanos();

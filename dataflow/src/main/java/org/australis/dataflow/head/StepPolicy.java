@@ -71,7 +71,7 @@ final class StepPolicy {
      * rows are not fetched at once, because another member may announce them before the usual one has sent them.
      */
     long findStartNanos(Lane lane, StepPlan plan) {
-        if (!lane.equals(lanes.getForemostLane()) && isForemostLaneStarved()) {
+        if (isSlowedDown(lane)) {
             // A thread of low priority still takes a share of the cores, so a replay slows to one step per deadline.
             return lane.getLastStepNanos() + timeline.getDeadlineNanos();
         }
@@ -81,6 +81,11 @@ final class StepPolicy {
         return plan.isLast() && stepGrid.roundDown(plan.limit()) <= plan.from() && !lanes.hasOverdueInput(lane)
                 ? lane.getLastStepNanos() + maxPacingNanos
                 : Long.MIN_VALUE;
+    }
+
+    /** Returns whether {@code lane} steps rarely, to leave the processing time to the foremost lane. */
+    boolean isSlowedDown(Lane lane) {
+        return !lane.equals(lanes.getForemostLane()) && isForemostLaneStarved();
     }
 
     /**

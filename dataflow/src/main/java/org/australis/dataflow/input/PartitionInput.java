@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's sessions, fetches and buffered rows for one partition. The readers of a {@link TableInput} share it. */
 final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, BufferMemory.Owner {
-    /** Each distinct end of the held spans ends a step of a lane. Those of a member with more groups are rounded inward. */
-    private static final int MAX_EXACT_GROUP_COUNT = 32;
-
     private final Clock clock;
     private final TimeGrid grid;
     private final PartitionId id;
@@ -35,7 +32,7 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     private final FetchPlanner fetches;
     private final List<PartitionReader> readers = new ArrayList<>();
     private final List<InputRequest.CheckpointReport> unsentReports = new ArrayList<>();
-    private @Nullable StreamSpanSet heldSpans;
+    private @Nullable HeldSpans heldSpans;
     private int knownStreamCount;
     private long responsiveNanos;
     private long outageEndNanos = Timestamps.BEGINNING;
@@ -88,23 +85,10 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     }
 
     /** Returns what the members hold, committed or not, that were responsive at the last poll or later. */
-    StreamSpanSet getHeldSpans() {
+    HeldSpans getHeldSpans() {
         if (heldSpans == null) {
-            Map<Span, StreamSet> streamsBySpan = new LinkedHashMap<>();
-            for (MemberLink link : links.listResponsiveLinks()) {
-                List<StreamGroup> groups = link.getSession().getGroups();
-                TimeGrid spanGrid = groups.size() > MAX_EXACT_GROUP_COUNT ? grid : TimeGrid.FINEST;
-                for (StreamGroup group : groups) {
-                    for (Span span : group.listHeldSpans(spanGrid)) {
-                        streamsBySpan
-                                .computeIfAbsent(span, _ -> new StreamSet())
-                                .or(group.streams());
-                    }
-                }
-            }
-            StreamSpanSet spans = new StreamSpanSet();
-            streamsBySpan.forEach((span, streams) -> spans.addSpan(new StreamSpan(streams, span.from(), span.to())));
-            heldSpans = spans;
+            heldSpans = new HeldSpans(
+                    links.listResponsiveLinks().stream().map(link -> link.getSession().getGroups()).toList(), grid);
         }
         return heldSpans;
     }

@@ -26,11 +26,15 @@ public final class WorkMeter {
      */
     public record Step(String program, boolean isScan, Purpose purpose, long outputFrom, long outputTo, int rowCount) {}
 
+    /** The sum over the node's lanes since it started. */
+    public record WaitTotal(boolean isStable, WaitReason reason, long durationNanos) {}
+
     private static final Purpose[] PURPOSES = Purpose.values();
 
     private final long[] stepCounts = new long[2 * PURPOSES.length];
     private final long[] rowCounts = new long[2 * PURPOSES.length];
 
+    private final long[] waitNanos = new long[2 * WaitReason.values().length];
     private Consumer<Step> stepListener = _ -> {};
 
     public void setStepListener(Consumer<Step> listener) {
@@ -43,6 +47,17 @@ public final class WorkMeter {
         stepCounts[index]++;
         rowCounts[index] += step.rowCount();
         stepListener.accept(step);
+    }
+
+    /** Adds to the time that the stable lanes, or the tentative ones, have waited for {@code reason}. */
+    public void recordWait(boolean isStable, WaitReason reason, long durationNanos) {
+        waitNanos[2 * reason.ordinal() + (isStable ? 1 : 0)] += durationNanos;
+    }
+
+    public List<WaitTotal> listWaitTotals() {
+        return IntStream.range(0, waitNanos.length)
+                .mapToObj(index -> new WaitTotal(index % 2 == 1, WaitReason.values()[index / 2], waitNanos[index]))
+                .toList();
     }
 
     public List<Total> listTotals() {

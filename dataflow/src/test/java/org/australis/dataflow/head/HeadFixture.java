@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.dataflow.step.WaitReason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -234,6 +235,13 @@ public final class HeadFixture implements StageOutput {
 
     int countLanes() {
         return driver.getStates().getLanes().getLanes().size();
+    }
+
+    long getWaitNanos(boolean isStable, WaitReason reason) {
+        return resources.meter().listWaitTotals().stream()
+                .filter(total -> total.isStable() == isStable && total.reason() == reason)
+                .mapToLong(WorkMeter.WaitTotal::durationNanos)
+                .sum();
     }
 
     long countProcessedRows() {

@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.dataflow.step.WaitReason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -29,6 +30,23 @@ class LaneDriverTest {
 
         assertThat(head.listStableCounts()).containsExactly(20L);
         assertThat(head.listTentativeCounts()).isEmpty();
+    }
+
+    @Test
+    void stableLaneWaitsForTheCommitOnceAllOfItsInputIsOverdue() {
+        head.sendLiveRows(5 * SECOND, 0, 1);
+
+        assertThat(head.getWaitNanos(true, WaitReason.INPUT)).isEqualTo(HeadFixture.DEADLINE_NANOS);
+        assertThat(head.getWaitNanos(true, WaitReason.COMMIT)).isBetween(28 * HeadFixture.TICK, 3 * SECOND);
+    }
+
+    @Test
+    void lanesWaitForInputWhileAStreamIsAbsent() {
+        head.sendLiveRows(5 * SECOND, 0);
+
+        assertThat(head.getWaitNanos(true, WaitReason.INPUT)).isBetween(48 * HeadFixture.TICK, 5 * SECOND);
+        assertThat(head.getWaitNanos(true, WaitReason.COMMIT)).isZero();
+        assertThat(head.getWaitNanos(false, WaitReason.INPUT)).isGreaterThan(2 * SECOND);
     }
 
     @Test

@@ -1,5 +1,10 @@
 package org.australis.ingest.store;
 
+import java.util.function.Predicate;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * A buffered offer overlaps no other offer and no entry of the log. Each call that throws has lost no offer.
  */
 final class OfferBuffer {
-    /** Also limits the number of offers, which each read passes over. */
     private static final long OFFER_OVERHEAD_BYTES = 1024;
 
     /** The buffers of a node may hold this fraction of its heap, and the newest offer of one of them. */
@@ -27,8 +31,11 @@ final class OfferBuffer {
     private final SequencedMap<LogEntry.Segment, SegmentRows> offers = new LinkedHashMap<>();
     private final HeapBudget.Account account;
 
-    /** No offer begins before it, so an older entry of a backlog needs no search. */
-    private long minFrom;
+    /** The offers by their start, so that a search passes over those of one time, however far the log is behind. */
+    private final NavigableMap<Long, Map<LogEntry.Segment, SegmentRows>> offersByStart = new TreeMap<>();
+
+    /** No offer is longer. */
+    private long maxDuration;
 
     OfferBuffer(OfferLog overflow, HeapBudget heap, long maxBytes) {
         account = heap.openAccount(HeapBudget.Holder.INGEST_OFFERS);
@@ -45,8 +52,12 @@ final class OfferBuffer {
             writeOffer(offer);
             return;
         }
-        minFrom = Math.min(
-                offers.isEmpty() ? Timestamps.END : minFrom, offer.segment().from());
+        LogEntry.Segment segment = offer.segment();
+        long duration = segment.to() - segment.from();
+        // A negative duration has overflowed.
+        maxDuration = Math.max(
+                offers.isEmpty() ? 0 : maxDuration, duration < 0 ? Timestamps.END : duration);
+        offersByStart.computeIfAbsent(segment.from(), _ -> new LinkedHashMap<>(2)).put(segment, offer);
         offers.put(offer.segment(), offer);
         account.addBytes(computeWeight(offer));
     }
@@ -54,7 +65,7 @@ final class OfferBuffer {
     /** Returns the decoded rows of an offer that has the same bytes as {@code entry}, or null. */
     @Nullable
     Batch findRows(EncodedEntry entry) {
-        SegmentRows offer = entry.entry() instanceof LogEntry.Segment segment && segment.to() > minFrom
+        SegmentRows offer = entry.entry() instanceof LogEntry.Segment segment && !offers.isEmpty()
                 ? offers.get(segment)
                 : null;
         return offer != null && Arrays.equals(offer.encoded().bytes(), entry.bytes())
@@ -64,9 +75,7 @@ final class OfferBuffer {
 
     /** Returns the offers that may have rows in {@code [from, to)}. */
     List<SegmentRows> findOffers(long from, long to) {
-        return offers.values().stream()
-                .filter(offer -> offer.segment().mayHaveRowsIn(from, to))
-                .toList();
+        return listOffers(from, to, segment -> segment.mayHaveRowsIn(from, to));
     }
 
     /**
@@ -74,20 +83,37 @@ final class OfferBuffer {
      * in another way move to the overflow, which compares them.
      */
     void releaseLogged(LogEntry.Segment logged) {
-        if (offers.isEmpty() || logged.to() <= minFrom || removeOffer(logged)) {
-            return;
+        if (!offers.isEmpty() && !removeOffer(logged)) {
+            listOffers(
+                            logged.from(),
+                            logged.to(),
+                            segment -> segment.to() > logged.from()
+                                    && segment.streams().intersects(logged.streams()))
+                    .forEach(this::spillOffer);
         }
-        offers.values().stream()
-                .filter(offer -> offer.segment().from() < logged.to()
-                        && offer.segment().to() > logged.from()
-                        && offer.segment().streams().intersects(logged.streams()))
-                .toList()
-                .forEach(this::spillOffer);
     }
 
     void clear() {
         offers.clear();
+        offersByStart.clear();
         account.setBytes(0);
+    }
+
+    /** Returns the offers that satisfy {@code condition}, among at least those that overlap {@code [from, to)}, and none that begin later. */
+    private List<SegmentRows> listOffers(long from, long to, Predicate<LogEntry.Segment> condition) {
+        long minStart = maxDuration == Timestamps.END || from < Timestamps.BEGINNING + maxDuration
+                ? Timestamps.BEGINNING
+                : from - maxDuration;
+        List<SegmentRows> result = new ArrayList<>();
+        for (Map<LogEntry.Segment, SegmentRows> startOffers :
+                offersByStart.subMap(minStart, to).values()) {
+            startOffers.forEach((segment, offer) -> {
+                if (condition.test(segment)) {
+                    result.add(offer);
+                }
+            });
+        }
+        return result;
     }
 
     private void spillOffer(SegmentRows offer) {
@@ -101,8 +127,15 @@ final class OfferBuffer {
 
     private boolean removeOffer(LogEntry.Segment segment) {
         SegmentRows offer = offers.remove(segment);
-        account.addBytes(offer == null ? 0 : -computeWeight(offer));
-        return offer != null;
+        if (offer == null) {
+            return false;
+        }
+        account.addBytes(-computeWeight(offer));
+        offersByStart.computeIfPresent(segment.from(), (_, startOffers) -> {
+            startOffers.remove(segment);
+            return startOffers.isEmpty() ? null : startOffers;
+        });
+        return true;
     }
 
     private static long computeWeight(SegmentRows offer) {

@@ -1,5 +1,7 @@
 package org.australis.ingest.store;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -22,14 +24,22 @@ import org.jspecify.annotations.Nullable;
  * overflowed the {@link OfferBuffer}. They are on disk, never overlap each other, and do not outlive the process.
  */
 final class OfferLog {
+    private static final int HEAP_BYTES_PER_UNMATCHED_SEGMENT = 16 << 10;
+
     private final RowLog rows;
     private final List<Coverage> coverages = new ArrayList<>();
+
+    /** The oldest offers that the log has not got in equal form. It usually gets them so, and they then need no search. */
+    private final Set<LogEntry.Segment> unmatchedSegments = new HashSet<>();
+
+    private final long maxUnmatchedCount;
     private long firstIndex = 1;
 
     /** No offer begins before it. */
     private long minFrom = Timestamps.END;
 
     OfferLog(Environment environment, String path, long maxChunkBytes) {
+        maxUnmatchedCount = environment.capacities().heapBytes() / HEAP_BYTES_PER_UNMATCHED_SEGMENT;
         environment.storage().delete(path);
         rows = new RowLog(
                 environment,
@@ -57,6 +67,9 @@ final class OfferLog {
     void add(LogEntry.Segment segment, EncodedEntry encoded, @Nullable Batch decodedRows) {
         rows.append(encoded, decodedRows);
         minFrom = Math.min(minFrom, segment.from());
+        if (unmatchedSegments.size() < maxUnmatchedCount) {
+            unmatchedSegments.add(segment);
+        }
         segment.streams().stream().forEach(stream -> getCoverage(stream).add(segment.from(), segment.to()));
     }
 
@@ -72,7 +85,7 @@ final class OfferLog {
 
     /** Returns whether a new entry of the log has other rows than the offers have where they overlap. */
     boolean contradicts(LogEntry.Segment segment, Supplier<BatchRanges> segmentRows, StreamColumns columns) {
-        if (segment.to() <= minFrom) {
+        if (segment.to() <= minFrom || unmatchedSegments.remove(segment)) {
             return false;
         }
         List<StreamSpan> overlaps = StreamSpan.collect(
@@ -104,6 +117,7 @@ final class OfferLog {
         while (!isEmpty()
                 && getLog().getEntry(firstIndex) instanceof LogEntry.Segment segment
                 && committed.containsSegment(segment)) {
+            unmatchedSegments.remove(segment);
             firstIndex++;
         }
         if (isEmpty()) {
@@ -116,6 +130,7 @@ final class OfferLog {
     void clear() {
         firstIndex = getLog().getLastIndex() + 1;
         coverages.clear();
+        unmatchedSegments.clear();
         minFrom = Timestamps.END;
         rows.evictAfter(0);
         getLog().trim(firstIndex - 1, Timestamps.END);
