@@ -246,6 +246,11 @@ final class NettyEventLoop implements Scheduler {
     }
 
     @Override
+    public <T> CompletableFuture<T> offloadUrgently(Supplier<T> work) {
+        return runOnWorker(false, work);
+    }
+
+    @Override
     public int getCoreCount() {
         return Runtime.getRuntime().availableProcessors();
     }

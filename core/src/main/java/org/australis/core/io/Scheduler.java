@@ -56,6 +56,11 @@ public interface Scheduler {
      */
     <T> CompletableFuture<T> offload(Supplier<T> work);
 
+    /** Like {@link #offload}, for live input that other nodes wait for: {@code work} starts at once. The caller limits how many run. */
+    default <T> CompletableFuture<T> offloadUrgently(Supplier<T> work) {
+        return offload(work);
+    }
+
     /** Returns how many workers can compute at the same time. */
     default int getCoreCount() {
         return 1;

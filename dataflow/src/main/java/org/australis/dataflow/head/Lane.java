@@ -1,8 +1,8 @@
 package org.australis.dataflow.head;
 
-import org.australis.dataflow.step.WaitTimer;
 import java.util.function.UnaryOperator;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.step.WaitTimer;
 import org.australis.ingest.log.StreamSet;
 
 /** An append-only sequence of steps: its position, and exactly which input it has lacked. It holds no operator state. */

@@ -1,6 +1,5 @@
 package org.australis.dataflow.head;
 
-import org.australis.dataflow.step.WaitReason;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Clock;
@@ -13,6 +12,7 @@ import org.australis.dataflow.stage.StableState;
 import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.step.Bucket;
 import org.australis.dataflow.step.EncodedBucket;
+import org.australis.dataflow.step.WaitReason;
 import org.australis.dataflow.step.WorkMeter;
 import org.australis.ingest.log.StreamSet;
 import org.jspecify.annotations.Nullable;
@@ -316,7 +316,11 @@ final class LaneDriver implements StepExecutor.Listener {
         if (step != null && lane.getState() == Lane.State.RUNNABLE) {
             executor.submitStep(step);
         }
-        onWait(lane, lane.getState() == Lane.State.BLOCKED ? blockReason : lane.getWaits().getReason());
+        onWait(
+                lane,
+                lane.getState() == Lane.State.BLOCKED
+                        ? blockReason
+                        : lane.getWaits().getReason());
     }
 
     private WaitReason classifyMissingStep(Lane lane) {
@@ -398,7 +402,8 @@ final class LaneDriver implements StepExecutor.Listener {
                         Label.STABLE,
                         read,
                         policy.findPriority(state.getLane()).isBacklog()),
-                read, WaitReason.REPLAY);
+                read,
+                WaitReason.REPLAY);
         return true;
     }
 

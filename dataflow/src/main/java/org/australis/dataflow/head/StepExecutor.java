@@ -1,6 +1,5 @@
 package org.australis.dataflow.head;
 
-import org.australis.dataflow.step.WaitReason;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.LoopBudget;
 import org.australis.dataflow.step.StepCostEstimator;
 import org.australis.dataflow.step.StepResources;
+import org.australis.dataflow.step.WaitReason;
 import org.australis.dataflow.step.WorkerSlots;
 import org.jspecify.annotations.Nullable;
 

@@ -41,7 +41,8 @@ final class HeldSpans {
             }
         }
         // One member's span may continue another's.
-        StreamSet heldStreams = heldEnd < change ? StreamSet.subtractSet(span.streams(), absentStreams) : StreamSet.EMPTY;
+        StreamSet heldStreams =
+                heldEnd < change ? StreamSet.subtractSet(span.streams(), absentStreams) : StreamSet.EMPTY;
         while (heldEnd < change) {
             StreamSet endedStreams = heldStreams.createCopy();
             long nextEnd = removeHeldStreams(endedStreams, heldEnd, change);

@@ -1,9 +1,7 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Clock;
@@ -12,7 +10,6 @@ import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.InputRequest;
-import org.australis.dataflow.input.wire.StreamGroup;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
@@ -88,7 +85,10 @@ final class PartitionInput implements MemberLink.Listener, Fetcher.Listener, Buf
     HeldSpans getHeldSpans() {
         if (heldSpans == null) {
             heldSpans = new HeldSpans(
-                    links.listResponsiveLinks().stream().map(link -> link.getSession().getGroups()).toList(), grid);
+                    links.listResponsiveLinks().stream()
+                            .map(link -> link.getSession().getGroups())
+                            .toList(),
+                    grid);
         }
         return heldSpans;
     }

@@ -1,6 +1,5 @@
 package org.australis.dataflow.head;
 
-import org.australis.dataflow.step.WaitReason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -41,6 +40,7 @@ import org.australis.dataflow.stage.RestoredState;
 import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.StepResources;
+import org.australis.dataflow.step.WaitReason;
 import org.australis.dataflow.step.WorkMeter;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.PlanNode;

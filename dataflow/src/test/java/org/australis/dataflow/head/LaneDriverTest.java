@@ -1,6 +1,5 @@
 package org.australis.dataflow.head;
 
-import org.australis.dataflow.step.WaitReason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -17,6 +16,7 @@ import org.australis.dataflow.feed.AbsentSpan;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.replay.ReplaySlice;
+import org.australis.dataflow.step.WaitReason;
 import org.australis.protocol.feed.MissingInput;
 import org.junit.jupiter.api.Test;
 

@@ -25,7 +25,8 @@ class HeldSpansTest {
             for (int count = random.nextInt(4); count > 0; count--) {
                 members.add(drawGroups());
             }
-            StreamSet streams = StreamSet.fromIndexes(random.ints(3, 0, STREAM_COUNT).toArray());
+            StreamSet streams =
+                    StreamSet.fromIndexes(random.ints(3, 0, STREAM_COUNT).toArray());
             long from = random.nextInt(END_TIME);
             long limit = from + 1 + random.nextInt(END_TIME);
             StreamSet expectedStreams = findAbsentStreams(members, streams, from);

@@ -1,14 +1,14 @@
 package org.australis.ingest.store;
 
-import java.util.function.Predicate;
-import java.util.Map;
 import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.HeapBudget;
 import org.australis.core.time.Timestamps;
@@ -55,9 +55,10 @@ final class OfferBuffer {
         LogEntry.Segment segment = offer.segment();
         long duration = segment.to() - segment.from();
         // A negative duration has overflowed.
-        maxDuration = Math.max(
-                offers.isEmpty() ? 0 : maxDuration, duration < 0 ? Timestamps.END : duration);
-        offersByStart.computeIfAbsent(segment.from(), _ -> new LinkedHashMap<>(2)).put(segment, offer);
+        maxDuration = Math.max(offers.isEmpty() ? 0 : maxDuration, duration < 0 ? Timestamps.END : duration);
+        offersByStart
+                .computeIfAbsent(segment.from(), _ -> new LinkedHashMap<>(2))
+                .put(segment, offer);
         offers.put(offer.segment(), offer);
         account.addBytes(computeWeight(offer));
     }
@@ -65,9 +66,8 @@ final class OfferBuffer {
     /** Returns the decoded rows of an offer that has the same bytes as {@code entry}, or null. */
     @Nullable
     Batch findRows(EncodedEntry entry) {
-        SegmentRows offer = entry.entry() instanceof LogEntry.Segment segment && !offers.isEmpty()
-                ? offers.get(segment)
-                : null;
+        SegmentRows offer =
+                entry.entry() instanceof LogEntry.Segment segment && !offers.isEmpty() ? offers.get(segment) : null;
         return offer != null && Arrays.equals(offer.encoded().bytes(), entry.bytes())
                 ? offer.rows().findDecodedBatch()
                 : null;

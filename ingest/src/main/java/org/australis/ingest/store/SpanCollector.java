@@ -20,6 +20,7 @@ import org.australis.ingest.state.StreamSpan;
 /** Collects the rows of one span of some streams from the segments that overlap it. One thread uses it at a time. */
 final class SpanCollector {
     private static final long MAX_DEFERRED_BYTES = 16 << 20;
+    private static final long MAX_READ_BYTES = 128 << 20;
 
     private record DeferredSegment(LogEntry.Segment segment, Supplier<BatchRanges> rowsSupplier) {}
 
@@ -28,7 +29,7 @@ final class SpanCollector {
     private final StepMemory.Collector memory;
     private final List<PartitionView.StreamRows> rows = new ArrayList<>();
     private final List<DeferredSegment> deferredSegments = new ArrayList<>();
-    private long deferredBytes;
+    private long readBytes;
 
     SpanCollector(StreamSpan span, StreamColumns columns, StepMemory.Collector memory) {
         this.span = span;
@@ -60,16 +61,22 @@ final class SpanCollector {
         }
     }
 
-    /** Adds an entry that {@link #getRows} decodes. Throws UNAVAILABLE if the earlier ones exceed {@link #MAX_DEFERRED_BYTES}. */
+    /**
+     * Adds an entry that {@link #getRows} decodes. Entries beyond {@link #MAX_DEFERRED_BYTES} are sliced at once, which bounds the memory, and
+     * beyond {@link #MAX_READ_BYTES} it throws UNAVAILABLE, which bounds the time of the event loop.
+     */
     void deferEntry(LogEntry.Segment segment, EncodedEntry entry) {
-        if (deferredBytes > MAX_DEFERRED_BYTES) {
+        readBytes += entry.bytes().length;
+        if (readBytes <= MAX_DEFERRED_BYTES) {
+            deferredSegments.add(new DeferredSegment(segment, entry::decodeRows));
+        } else if (readBytes <= MAX_READ_BYTES) {
+            addSegment(segment, entry.decodeRows());
+        } else {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
-                    "the segments that overlap " + new Span(span.from(), span.to()) + " exceed " + MAX_DEFERRED_BYTES
+                    "the segments that overlap " + new Span(span.from(), span.to()) + " exceed " + MAX_READ_BYTES
                             + " bytes, and must be read in steps");
         }
-        deferredBytes += entry.bytes().length;
-        deferredSegments.add(new DeferredSegment(segment, entry::decodeRows));
     }
 
     /** Defers decoded rows. A large segment is sliced at once, since its ranges are no immutable value. */

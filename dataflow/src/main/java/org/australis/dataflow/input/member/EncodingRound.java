@@ -129,8 +129,7 @@ final class EncodingRound {
                     tasks.subList(tasks.size() * worker / workerCount, tasks.size() * (worker + 1) / workerCount);
             completions.add(environment
                     .scheduler()
-                    .runOnWorker(
-                            false, () -> share.stream().map(Task::encodeRows).toList())
+                    .offloadUrgently(() -> share.stream().map(Task::encodeRows).toList())
                     .handle((results, error) -> {
                         if (error != null) {
                             LOG.warn(
