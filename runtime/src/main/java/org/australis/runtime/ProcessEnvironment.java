@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.australis.core.AustralisException;
@@ -178,27 +179,15 @@ public final class ProcessEnvironment implements AutoCloseable {
      */
     @SuppressWarnings({"FutureReturnValueIgnored", "UndefinedEquals"}) // Futures are chained and compared by identity.
     public <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> operation) {
-        CompletableFuture<T> result = new CompletableFuture<>();
+        Submission<T> result = new Submission<>();
         pendingResults.add(result);
-        result.whenComplete((_, _) -> pendingResults.remove(result));
         if (loop.getTermination().isDone()) {
             failAsClosed(result);
         }
         loop.post(() -> {
             try {
-                CompletableFuture<T> future = operation.get();
-                result.whenComplete((_, _) -> {
-                    if (result.isCancelled()) {
-                        loop.post(() -> future.cancel(false));
-                    }
-                });
-                future.whenComplete((value, error) -> {
-                    if (error == null) {
-                        result.complete(value);
-                    } else {
-                        result.completeExceptionally(error);
-                    }
-                });
+                result.operationFuture = operation.get();
+                result.operationFuture.whenComplete(result);
             } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError error) {
                 result.completeExceptionally(error);
             }
@@ -227,6 +216,47 @@ public final class ProcessEnvironment implements AutoCloseable {
         loop.post(loop::stop);
         if (!isLoopThread()) {
             termination.exceptionally(_ -> null).join();
+        }
+    }
+
+    /** The result of {@link #submit}, and the callback of the operation's future. It is one object, since a source can have millions. */
+    private final class Submission<T> extends CompletableFuture<T> implements BiConsumer<T, @Nullable Throwable> {
+        /** Only the loop uses it. */
+        private @Nullable CompletableFuture<T> operationFuture;
+
+        @Override
+        public void accept(T value, @Nullable Throwable error) {
+            if (error == null) {
+                complete(value);
+            } else {
+                completeExceptionally(error);
+            }
+        }
+
+        @Override
+        public boolean complete(T value) {
+            pendingResults.remove(this);
+            return super.complete(value);
+        }
+
+        @Override
+        public boolean completeExceptionally(Throwable error) {
+            pendingResults.remove(this);
+            return super.completeExceptionally(error);
+        }
+
+        @Override
+        public boolean cancel(boolean mayInterruptIfRunning) {
+            pendingResults.remove(this);
+            boolean isCancelled = super.cancel(mayInterruptIfRunning);
+            if (isCancelled) {
+                loop.post(() -> {
+                    if (operationFuture != null) {
+                        operationFuture.cancel(false);
+                    }
+                });
+            }
+            return isCancelled;
         }
     }
 

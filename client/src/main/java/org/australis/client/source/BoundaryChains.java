@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the segments that continue one of the source's own acknowledged segments without a gap. The source has all rows
@@ -14,6 +15,9 @@ final class BoundaryChains {
     private static final class Chain {
         private long end;
         private boolean hasAcknowledgement;
+
+        /** Those of the last segment that began with this chain. A long outage leaves many segments with equal links. */
+        private @Nullable Links lastLinks;
     }
 
     /** The chain that a segment belongs to in each of its streams. */
@@ -35,9 +39,6 @@ final class BoundaryChains {
 
     private final Map<String, Chain> chainsByStream = new HashMap<>();
 
-    /** A long outage leaves many segments with equal links. */
-    private Links lastLinks = new Links(List.of());
-
     /** {@code acknowledgedBoundaries} are those of earlier processes, by stream. */
     BoundaryChains(Map<String, Long> acknowledgedBoundaries) {
         acknowledgedBoundaries.forEach(
@@ -56,9 +57,10 @@ final class BoundaryChains {
             chain.end = extent.to();
             chains.add(chain);
         }
-        if (!chains.equals(lastLinks.chains)) {
-            lastLinks = new Links(chains);
+        Chain first = chains.getFirst();
+        if (first.lastLinks == null || !chains.equals(first.lastLinks.chains)) {
+            first.lastLinks = new Links(chains);
         }
-        return lastLinks;
+        return first.lastLinks;
     }
 }

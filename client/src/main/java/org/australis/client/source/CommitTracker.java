@@ -1,11 +1,13 @@
 package org.australis.client.source;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
 import org.australis.protocol.source.MemberMessage;
@@ -35,7 +37,10 @@ final class CommitTracker {
 
     void addSegment(PendingSegment segment, LogPosition position, MemberMessage.Receipt receipt) {
         verdicts.put(new Key(position, segment.id), new Verdict(segment, receipt));
-        segment.receiptPositions.add(position);
+        segment.receiptPositions = segment.receiptPositions.isEmpty()
+                ? List.of(position)
+                : Stream.concat(segment.receiptPositions.stream(), Stream.of(position))
+                        .toList();
         settleSegments();
     }
 
@@ -68,11 +73,11 @@ final class CommitTracker {
             if (committed.contains(entry.getKey().position())) {
                 finisher.accept(entry.getValue().segment(), entry.getValue().receipt());
             } else {
-                entry.getValue()
-                        .segment()
-                        .receiptPositions
-                        .remove(entry.getKey().position());
-                resender.accept(entry.getValue().segment());
+                PendingSegment segment = entry.getValue().segment();
+                segment.receiptPositions = segment.receiptPositions.stream()
+                        .filter(position -> !position.equals(entry.getKey().position()))
+                        .toList();
+                resender.accept(segment);
             }
         }
     }

@@ -1,5 +1,7 @@
 package org.australis.client.source;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
@@ -45,7 +46,7 @@ final class PartitionChannel implements MemberConnection.Listener {
     private final HistoryDetector historyDetector = new HistoryDetector();
     private final HoleMonitor holeMonitor;
     private final SegmentJoiner joiner;
-    private final SequencedMap<Long, PendingSegment> unfinishedSegments = new LinkedHashMap<>();
+    private final Long2ObjectSortedMap<PendingSegment> unfinishedSegments = new Long2ObjectLinkedOpenHashMap<>();
     /** The unfinished segments that are still live, whether or not they have been sent. */
     private final NavigableMap<Long, PendingSegment> liveSegments = new TreeMap<>();
     /** Those of them that the primary has yet to get. */
@@ -260,7 +261,7 @@ final class PartitionChannel implements MemberConnection.Listener {
             requeuePausedSegments(2);
             if (receipt.refusal() == null || receipt.refusal().code() == AustralisException.Code.TRIMMED) {
                 historyDetector.recordAdmission(segment.getExtent());
-                segment.admission.complete(null);
+                segment.recordAdmission();
             }
             segment.latestReceiptPosition = receipt.position();
             commitTracker.addSegment(segment, receipt.position(), receipt);
@@ -268,7 +269,7 @@ final class PartitionChannel implements MemberConnection.Listener {
             segment.applyRefusal(receipt.refusal(), endpoint.scheduler());
         } else if (!receipt.details().pausedStream().isEmpty()) {
             // The primary has compared the segment with its log. Only later segments can advance the pause past it.
-            segment.admission.complete(null);
+            segment.recordAdmission();
             pausedSegments.add(segment);
             segment.reportPause(receipt.details().pausedStream());
         } else {
@@ -289,7 +290,7 @@ final class PartitionChannel implements MemberConnection.Listener {
     }
 
     private void finishSegment(PendingSegment segment, MemberMessage.Receipt receipt) {
-        if (!unfinishedSegments.isEmpty() && unfinishedSegments.firstEntry().getKey() == segment.id) {
+        if (!unfinishedSegments.isEmpty() && unfinishedSegments.firstLongKey() == segment.id) {
             holeMonitor.recordReceipt(segment.streams, receipt.details().hole(), endpoint.monotonicNanos());
         }
         if (receipt.refusal() != null && receipt.refusal().code() != AustralisException.Code.TRIMMED) {

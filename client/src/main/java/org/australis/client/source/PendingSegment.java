@@ -1,6 +1,5 @@
 package org.australis.client.source;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,10 +22,9 @@ final class PendingSegment {
     final long id;
     final List<String> streams;
     final CompletableFuture<Void> future = new CompletableFuture<>();
-    /** Completes when a primary has admitted the segment, which may be long before its commit. */
-    final CompletableFuture<Void> admission = new CompletableFuture<>();
-    /** The positions of its receipts, one for each primary that has logged it. */
-    final List<LogPosition> receiptPositions = new ArrayList<>(0);
+    /** The positions of its receipts, one for each primary that has logged it. The list is replaced, never modified. */
+    List<LogPosition> receiptPositions = List.of();
+
     /** The position in the receipt of its last transmission, or null while there is none. */
     @Nullable
     LogPosition latestReceiptPosition;
@@ -45,6 +43,8 @@ final class PendingSegment {
     private final boolean hasAllRows;
     private final BoundaryChains.@Nullable Links links;
     private boolean storingRows;
+    private boolean isAdmitted;
+    private @Nullable CompletableFuture<Void> admission;
 
     /** Without {@code hasAllRows}, it asserts that it has all rows once {@code links} have an acknowledgement. */
     PendingSegment(
@@ -63,6 +63,22 @@ final class PendingSegment {
         this.recovered = recovered;
         streams = entry.extent().streams();
         originNanos = recovered ? now - MAX_LIVE_AGE_NANOS - 1 : now;
+    }
+
+    /** Returns a future that completes when a primary has admitted the segment, which may be long before its commit; or null if one has. */
+    @Nullable
+    CompletableFuture<Void> awaitAdmission() {
+        if (!isAdmitted && admission == null) {
+            admission = new CompletableFuture<>();
+        }
+        return isAdmitted ? null : admission;
+    }
+
+    void recordAdmission() {
+        isAdmitted = true;
+        if (admission != null) {
+            admission.complete(null);
+        }
     }
 
     long getAgeNanos(long now) {

@@ -1,5 +1,7 @@
 package org.australis.client.source;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,7 +55,7 @@ public final class SourceSender {
     private final Scheduler.Timer pollTimer;
     private final Map<String, PartitionChannel> channelsByRegion = new TreeMap<>();
     private final Map<String, String> regionsByStream = new HashMap<>();
-    private final Map<Long, PendingSegment> pendingSegments = new LinkedHashMap<>();
+    private final Long2ObjectMap<PendingSegment> pendingSegments = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Long, PendingSegment> unroutedSegments = new LinkedHashMap<>();
     private Map<String, List<String>> membersByRegion = Map.of();
     private SegmentExtent lastExtent = SegmentExtent.NONE;
@@ -120,8 +122,8 @@ public final class SourceSender {
     /** Returns a future that completes when a primary has compared each unacknowledged segment, or it has an outcome. */
     public CompletableFuture<Void> collectAdmissions() {
         return CompletableFuture.allOf(pendingSegments.values().stream()
-                .filter(segment -> !segment.admission.isDone())
-                .map(segment -> segment.admission)
+                .map(PendingSegment::awaitAdmission)
+                .filter(Objects::nonNull)
                 .toArray(CompletableFuture<?>[]::new));
     }
 
@@ -245,7 +247,7 @@ public final class SourceSender {
         pendingSegments.remove(segment.id);
         unroutedSegments.remove(segment.id);
         channelsByRegion.values().forEach(channel -> channel.removeSegment(segment));
-        segment.admission.complete(null);
+        segment.recordAdmission();
     }
 
     /** Hands a segment to its channel or refuses it. Returns false if one of its streams is unknown. */

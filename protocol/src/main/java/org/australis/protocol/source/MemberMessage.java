@@ -114,10 +114,12 @@ public sealed interface MemberMessage {
         public static final Details NONE = new Details("", new BitSet(), null);
 
         static Details read(WireReader reader) {
-            return new Details(
+            Details details = new Details(
                     reader.readString(),
                     BitSet.valueOf(reader.readBytes()),
                     reader.readBoolean() ? Hole.read(reader) : null);
+            // A source keeps each receipt until its commit.
+            return details.equals(NONE) ? NONE : details;
         }
 
         void write(WireWriter writer) {

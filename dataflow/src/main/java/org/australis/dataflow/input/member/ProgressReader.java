@@ -22,6 +22,8 @@ import org.australis.ingest.log.StreamSet;
  * <p>Invariants: a reported frontier never decreases, and never exceeds the committed one. The state of an idle stream is exact.
  */
 final class ProgressReader {
+    private static final int LAST_SPAN_COUNT = 2;
+
     private record GroupState(long committedFrontier, StreamGroup.Activity activity, List<Span> uncommittedSpans) {}
 
     private static final class GroupBuilder {
@@ -124,10 +126,14 @@ final class ProgressReader {
         return frontier;
     }
 
-    /** A span that continues {@code exactFrontier} continues {@code roundedFrontier} in the result. */
+    /**
+     * A span that continues {@code exactFrontier} continues {@code roundedFrontier} in the result. An overload leaves many holes between
+     * live input and backlog, so only the first span and the last ones count.
+     */
     private List<Span> roundSpans(List<Span> spans, long exactFrontier, long roundedFrontier) {
         List<Span> roundedSpans = new ArrayList<>(spans.size());
-        for (Span span : spans) {
+        for (int index = 0; index < spans.size(); index = Math.max(index + 1, spans.size() - LAST_SPAN_COUNT)) {
+            Span span = spans.get(index);
             long from = span.from() == exactFrontier ? roundedFrontier : grid.roundUp(span.from());
             long to = grid.roundDown(span.to());
             if (from < to) {

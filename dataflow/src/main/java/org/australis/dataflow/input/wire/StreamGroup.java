@@ -56,13 +56,25 @@ public record StreamGroup(
     /** Returns the spans that the member has, committed or not, each rounded inward to {@code grid}. */
     public List<Span> listHeldSpans(TimeGrid grid) {
         List<Span> spans = new ArrayList<>(1);
-        for (long from = Timestamps.BEGINNING, to; from != Timestamps.END; from = to) {
-            to = findHoldingChange(from);
-            if (holdsTime(from) && grid.roundUp(from) < grid.roundDown(to)) {
-                spans.add(new Span(grid.roundUp(from), grid.roundDown(to)));
+        long from = Timestamps.BEGINNING;
+        long to = committedFrontier;
+        for (Span span : uncommittedSpans) {
+            if (span.from() > to) {
+                addRoundedSpan(spans, from, to, grid);
+                from = span.from();
             }
+            to = span.to();
         }
+        addRoundedSpan(spans, from, to, grid);
         return spans;
+    }
+
+    private static void addRoundedSpan(List<Span> spans, long from, long to, TimeGrid grid) {
+        long roundedFrom = grid.roundUp(from);
+        long roundedTo = grid.roundDown(to);
+        if (roundedFrom < roundedTo) {
+            spans.add(new Span(roundedFrom, roundedTo));
+        }
     }
 
     public long getLiveFrontier() {

@@ -40,6 +40,9 @@ final class LoadGenerator implements AutoCloseable {
     /** The SOCKS5 user name by which the WAN emulator recognizes sources. */
     private static final String CLIENT_NAME = "source";
 
+    /** A source blocks at 250,000 unacknowledged segments, which this many independent streams reach in a split of 17 minutes. */
+    private static final int MAX_BEAMS_PER_SOURCE = 24;
+
     private final WallClock clock;
     private final Boundaries boundaries;
     private final long seed;
@@ -56,8 +59,12 @@ final class LoadGenerator implements AutoCloseable {
     private long claimedTickCount;
     private volatile boolean closed;
 
-    /** {@code site} is -1 for the notices. */
-    private record SiteSource(Source source, int site, List<String> streams, long start) {
+    /**
+     * {@code site} is -1 for the notices.
+     *
+     * @param beams for independent boundaries, one per stream; otherwise empty
+     */
+    private record SiteSource(Source source, int site, List<String> streams, List<Beam> beams, long start) {
         Batch generateRows(SkyWatchTraffic traffic, long tick) {
             if (tick < 0) {
                 return Batch.EMPTY;
@@ -65,6 +72,9 @@ final class LoadGenerator implements AutoCloseable {
             return site < 0 ? traffic.generateNotices(tick) : traffic.generateDetections(site, tick);
         }
     }
+
+    /** {@code streams} has one name. */
+    private record Beam(Source source, List<String> streams) {}
 
     private record StreamSegment(SiteSource source, StreamCutter.Segment segment) {}
 
@@ -92,7 +102,7 @@ final class LoadGenerator implements AutoCloseable {
                 .forEachOrdered(sourcesByRegion::add);
     }
 
-    private static List<SiteSource> openSources(
+    private List<SiteSource> openSources(
             AustralisClient client, int regionIndex, Map<String, TableDescription> tables, int beamsPerSite) {
         List<SiteSource> sources = new ArrayList<>();
         for (int site : SkyWatchWorkload.listSites(regionIndex)) {
@@ -106,14 +116,23 @@ final class LoadGenerator implements AutoCloseable {
         return sources;
     }
 
-    private static SiteSource openSource(
-            AustralisClient client, TableDescription table, int site, List<String> streams) {
+    private SiteSource openSource(AustralisClient client, TableDescription table, int site, List<String> streams) {
         long start = table.streams().stream()
                 .filter(stream -> streams.contains(stream.name()))
                 .mapToLong(AdminMethods.StreamDescription::start)
                 .max()
                 .orElseThrow();
-        return new SiteSource(client.openSource(table.definition().name(), Long.MAX_VALUE), site, streams, start);
+        Source source = client.openSource(table.definition().name(), Long.MAX_VALUE);
+        List<Beam> beams = new ArrayList<>();
+        for (int beam = 0; boundaries == Boundaries.INDEPENDENT && site >= 0 && beam < streams.size(); beam++) {
+            Source beamSource = beam == 0
+                    ? source
+                    : beam % MAX_BEAMS_PER_SOURCE == 0
+                            ? client.openSource(table.definition().name(), Long.MAX_VALUE)
+                            : beams.getLast().source();
+            beams.add(new Beam(beamSource, List.of(streams.get(beam))));
+        }
+        return new SiteSource(source, site, streams, beams, start);
     }
 
     synchronized void startSending(SkyWatchTraffic traffic, long tickCount) {
@@ -157,9 +176,9 @@ final class LoadGenerator implements AutoCloseable {
             if (tick >= 0) {
                 latenessMicros.recordValue((clock.getTime() - to) / Timestamps.MICROSECOND);
             }
-            if (tick == -LEAD_IN_TICKS && boundaries == Boundaries.INDEPENDENT) {
+            if (tick == -LEAD_IN_TICKS) {
                 sources.stream()
-                        .filter(source -> source.site() >= 0)
+                        .filter(source -> !source.beams().isEmpty())
                         .forEach(source -> cutters.put(
                                 source,
                                 new StreamCutter(
@@ -186,12 +205,12 @@ final class LoadGenerator implements AutoCloseable {
                 .forEach(segment -> segments.add(new StreamSegment(source, segment))));
         segments.sort(Comparator.comparingLong(entry -> entry.segment().to()));
         for (int index = 0; index < segments.size() && !closed; index++) {
-            SiteSource source = segments.get(index).source();
             StreamCutter.Segment segment = segments.get(index).segment();
+            Beam beam = segments.get(index).source().beams().get(segment.beam());
             clock.sleepUntil(segment.to());
             sendSegment(
-                    source.source(),
-                    List.of(source.streams().get(segment.beam())),
+                    beam.source(),
+                    beam.streams(),
                     segment.from(),
                     segment.to(),
                     segment.rows(),
