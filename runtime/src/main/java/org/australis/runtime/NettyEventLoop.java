@@ -1,5 +1,7 @@
 package org.australis.runtime;
 
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayDeque;
@@ -248,6 +250,14 @@ final class NettyEventLoop implements Scheduler {
     @Override
     public int getCoreCount() {
         return Runtime.getRuntime().availableProcessors();
+    }
+
+    @Override
+    public long getCompilationNanos() {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        return compiler == null || !compiler.isCompilationTimeMonitoringSupported()
+                ? NO_COMPILER
+                : compiler.getTotalCompilationTime() * Timestamps.MILLISECOND;
     }
 
     @Override

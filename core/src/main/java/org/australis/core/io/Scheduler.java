@@ -5,6 +5,9 @@ import java.util.function.Supplier;
 
 /** The event loop. A task must not block, and should run for about 1 ms at most. */
 public interface Scheduler {
+    /** The value of {@link #getCompilationNanos} if code does not get faster with use. */
+    long NO_COMPILER = -1;
+
     /** A scheduled task. */
     interface Timer {
         void cancel();
@@ -59,6 +62,11 @@ public interface Scheduler {
     /** Returns how many workers can compute at the same time. */
     default int getCoreCount() {
         return 1;
+    }
+
+    /** Returns the total time that the process's JIT compilers have worked, or {@link #NO_COMPILER}. */
+    default long getCompilationNanos() {
+        return NO_COMPILER;
     }
 
     /** Returns whether a computation is short enough to run on the loop, instead of through {@link #runOnWorker}. */

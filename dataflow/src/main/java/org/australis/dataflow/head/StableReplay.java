@@ -1,5 +1,8 @@
 package org.australis.dataflow.head;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.australis.catalog.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +78,7 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
                 .mapToLong(scan -> query.getScan(scan.index()).lookback())
                 .max()
                 .orElse(0);
-        includesStage = stage.partitionCount() == 1 && stage.lookback() <= ReplayService.BASE_JOB_DURATION / 10;
+        includesStage = ReplayTask.includesStage(stage);
         areAllScansStateful = stage.inputs().stream()
                 .allMatch(scan -> query.getScan(scan.index()).lookback() > 0);
         minBacklogDuration = timeouts.sessionTimeoutNanos();
@@ -159,6 +162,14 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
         // A scan's windows usually end with a job, but a stage reads its whole lookback again.
         return scanLookback
                 + (includesStage ? 10 * getState().getProgram().getStage().lookback() : 0);
+    }
+
+    @Override
+    public Set<String> findInputRegions() {
+        return union.getInputs().getStreams().scans().stream()
+                .flatMap(scan -> scan.streams().stream())
+                .map(TableEntry.Stream::region)
+                .collect(Collectors.toSet());
     }
 
     @Override

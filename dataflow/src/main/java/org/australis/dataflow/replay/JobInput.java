@@ -1,5 +1,6 @@
 package org.australis.dataflow.replay;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,9 +58,15 @@ final class JobInput {
         }
     }
 
+    private final Predicate<PartitionId> partitionFilter;
     private final Map<SourceKey, SourceBuilder> builders = new LinkedHashMap<>();
     private final List<GroupedStreams> groupedStreams = new ArrayList<>();
     private final List<UnaryOperator<Batch>> columnRestorers = new ArrayList<>();
+
+    /** The partitions that fail {@code partitionFilter} count as empty, so only a job whose output is discarded may omit any. */
+    JobInput(Predicate<PartitionId> partitionFilter) {
+        this.partitionFilter = partitionFilter;
+    }
 
     /** The catalog of {@code query} must have the scan's membership version or a later one. */
     ScanInput addScan(DeployedQuery query, ReplayTask.Scan scan, long to) {
@@ -69,10 +76,11 @@ final class JobInput {
         boolean isExclusive = selection.streams() != null
                 || query.getEntry().scans().get(scan.index()).lastMembershipVersion() < scan.membershipVersion();
         groupStreams(query.getStreams().scans().get(scan.index())).forEach((region, streams) -> {
-            if (scan.start() < to) {
+            PartitionId partition = new PartitionId(table.name(), region);
+            if (scan.start() < to && partitionFilter.test(partition)) {
                 SourceBuilder builder = builders.computeIfAbsent(
                         new SourceKey(
-                                new PartitionId(table.name(), region),
+partition,
                                 scan.membershipVersion(),
                                 isExclusive ? input : null),
                         _ -> new SourceBuilder(builders.size(), table.schema()));

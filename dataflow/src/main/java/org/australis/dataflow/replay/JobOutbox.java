@@ -1,18 +1,17 @@
 package org.australis.dataflow.replay;
 
 import java.util.ArrayDeque;
-import org.australis.transport.session.Session;
 
 /** The messages of a job that wait for the credit of its owner or of the connection. */
 final class JobOutbox {
-    private final Session session;
+    private final JobClient client;
     private final ArrayDeque<JobMessage> messages = new ArrayDeque<>();
     private long queuedBytes;
     private long sentBytes;
     private long byteLimit;
 
-    JobOutbox(Session session) {
-        this.session = session;
+    JobOutbox(JobClient client) {
+        this.client = client;
     }
 
     boolean isEmpty() {
@@ -33,9 +32,9 @@ final class JobOutbox {
     }
 
     void sendMessages() {
-        while (!messages.isEmpty() && sentBytes < byteLimit && session.isWritable()) {
+        while (!messages.isEmpty() && sentBytes < byteLimit && client.isWritable()) {
             JobMessage message = messages.remove();
-            session.send(message::write);
+            client.sendMessage(message);
             queuedBytes -= estimateBytes(message);
             sentBytes += estimateBytes(message);
         }

@@ -17,6 +17,9 @@ final class JobSizer {
     /** The jobs of a long backlog are up to this multiple of the shortest, since each begins with about a second of round trips. */
     private static final int MAX_BACKLOG_FACTOR = 4;
 
+    /** The expected memory of the first job, in multiples of {@code Capacities.creditBytes}, which is the window of one source. */
+    private static final int FIRST_JOB_CREDIT_COUNT = 16;
+
     private final long baseDuration;
     private final long targetNanos;
     private final long minRowCount;
@@ -32,7 +35,7 @@ final class JobSizer {
         targetNanos = environment.timeouts().sessionTimeoutNanos() / 2;
         minRowCount = (long) MIN_STEP_COUNT * environment.capacities().stepRowCount();
         duration = minDuration;
-        expectedBytes = environment.capacities().heapBytes() / 8;
+        expectedBytes = Math.min(environment.capacities().heapBytes() / 8, (long) FIRST_JOB_CREDIT_COUNT * environment.capacities().creditBytes());
     }
 
     /** Shorter jobs end sooner, and more of them run in parallel, but each has a warm-up. */

@@ -109,6 +109,20 @@ final class OwnedJob implements SessionHandler {
         return assignments.stream().mapToLong(Assignment::getBufferedBytes).sum();
     }
 
+    /** Returns the buffered bytes, and those that the worker has credit for. */
+    long countReservedBytes() {
+        return countBufferedBytes() + (isRunning ? Math.max(0, byteLimit - receivedBytes) : 0);
+    }
+
+    /** Returns the received bytes per nanosecond of event time, or 0 before the first output. */
+    double computeOutputRate() {
+        return receivedBytes / Math.max(findReceivedDuration(), Timestamps.SECOND);
+    }
+
+    long getFrom() {
+        return start.tasks().getFirst().from();
+    }
+
     /** Returns the time per task and nanosecond of its span that the job has taken at least, or 0 if it has had to wait for credit. */
     double computeUnitCost() {
         return hasLackedCredit
@@ -171,7 +185,7 @@ final class OwnedJob implements SessionHandler {
             LOG.debug(
                     "A job of {} tasks from {} on {} is {} after {} ms, with {} ms of output, {} input rows and a peak of {} bytes",
                     assignments.size(),
-                    Timestamps.format(start.tasks().getFirst().from()),
+                    Timestamps.format(getFrom()),
                     getWorker(),
                     outcome,
                     getElapsedNanos() / Timestamps.MILLISECOND,

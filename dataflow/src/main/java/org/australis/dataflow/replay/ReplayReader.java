@@ -1,5 +1,6 @@
 package org.australis.dataflow.replay;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +22,9 @@ public final class ReplayReader {
         /** Returns the shortest span whose warm-up is a small part of its work. */
         long findMinJobDuration();
 
+        /** Returns the regions whose rows the jobs read. */
+        Set<String> findInputRegions();
+
         /** A job has advanced, possibly without output yet. */
         void onJobProgress();
 
@@ -35,6 +39,7 @@ public final class ReplayReader {
     private final Clock clock;
     private final int stepRowCount;
     private final Consumer consumer;
+    private final Set<String> inputRegions;
 
     /** Disjoint, and in time order. A lost job leaves a gap between them. */
     private final List<Assignment> assignments = new ArrayList<>();
@@ -53,6 +58,7 @@ public final class ReplayReader {
         stepRowCount = environment.capacities().stepRowCount();
         lastUseNanos = clock.monotonicNanos();
         this.consumer = consumer;
+        inputRegions = consumer.findInputRegions();
         cursor = from;
     }
 
@@ -82,6 +88,10 @@ public final class ReplayReader {
     public void close() {
         suspendReader();
         scheduler.removeReader(this);
+    }
+
+    Set<String> getInputRegions() {
+        return inputRegions;
     }
 
     long findMinJobDuration() {

@@ -1,5 +1,6 @@
 package org.australis.dataflow.replay;
 
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -17,7 +18,10 @@ import org.australis.transport.Endpoint;
  */
 final class ReplayScheduler implements OwnedJob.Listener {
     /** The most running jobs, apart from one for a blocked reader. */
-    private static final int MAX_JOB_COUNT = 8;
+    private static final int MAX_JOB_COUNT = 24;
+
+    /** An owner's second job uses a worker while its first waits for a round trip. */
+    private static final int MIN_JOBS_PER_WORKER = 2;
 
     /** A job that is this many times slower than another is moved to a less busy worker. */
     private static final int STRAGGLER_FACTOR = 4;
@@ -25,6 +29,7 @@ final class ReplayScheduler implements OwnedJob.Listener {
     private final Endpoint endpoint;
     private final WorkerDirectory workers;
     private final JobSizer sizer;
+    private final ResultBudget budget;
     private final WakeupTimer timer;
     private final List<ReplayReader> readers = new ArrayList<>();
     private final List<OwnedJob> jobs = new ArrayList<>();
@@ -42,6 +47,7 @@ final class ReplayScheduler implements OwnedJob.Listener {
         this.endpoint = endpoint;
         this.workers = workers;
         sizer = new JobSizer(endpoint.environment(), baseJobDuration);
+        budget = new ResultBudget(endpoint.heap());
         timer = new WakeupTimer(endpoint.environment(), this::updateJobs);
     }
 
@@ -95,12 +101,9 @@ final class ReplayScheduler implements OwnedJob.Listener {
         if (readers.stream()
                         .anyMatch(reader ->
                                 reader.lacksJobSince(now - endpoint.timeouts().sessionTimeoutNanos()))
-                && (isWindowFull() || listRunningJobs().stream().anyMatch(OwnedJob::lacksCredit))) {
+                && (budget.isExhausted(jobs) || listRunningJobs().stream().anyMatch(OwnedJob::lacksCredit))) {
             readers.stream().filter(isIdle).forEach(ReplayReader::suspendReader);
         }
-        // The output of a job that no lane has reached waits at its worker.
-        List<OwnedJob> reachedJobs =
-                jobs.stream().filter(job -> job.isNextFor(_ -> true)).toList();
         for (OwnedJob job : jobs) {
             if (job.isRunning() && sizer.isTooLong(job)) {
                 job.endSession(OwnedJob.Outcome.FINISHED);
@@ -108,11 +111,9 @@ final class ReplayScheduler implements OwnedJob.Listener {
                 referenceCost = 0;
                 suspendFailedWorker(job);
                 job.endSession(OwnedJob.Outcome.FINISHED);
-            } else if (job.isRunning()) {
-                job.updateSession(endpoint.capacities().heapBytes()
-                        / (reachedJobs.contains(job) ? 32L * reachedJobs.size() : 512));
             }
         }
+        budget.grantCredit(jobs);
         jobs.removeIf(OwnedJob::isConsumed);
         startJobs(now);
         if (!isUnused()) {
@@ -132,11 +133,6 @@ final class ReplayScheduler implements OwnedJob.Listener {
 
     private void suspendFailedWorker(OwnedJob job) {
         workers.suspendWorker(job.getWorker(), 10 * endpoint.timeouts().sessionTimeoutNanos());
-    }
-
-    private boolean isWindowFull() {
-        return jobs.stream().mapToLong(OwnedJob::countBufferedBytes).sum()
-                > endpoint.capacities().heapBytes() / 20;
     }
 
     private void startJobs(long nowNanos) {
@@ -162,10 +158,13 @@ final class ReplayScheduler implements OwnedJob.Listener {
             return false;
         }
         List<OwnedJob> runningJobs = listRunningJobs();
-        // A job has at most one thread per task, and each further worker must compile the operators.
+        // A job has at most one thread per task.
         String worker = workers.findWorker(
+                gaps.keySet().stream()
+                        .flatMap(reader -> reader.getInputRegions().stream())
+                        .collect(Collectors.toSet()),
                 runningJobs.stream().map(OwnedJob::getWorker).toList(),
-                Math.ceilDiv(RunningJob.findMaxThreadCount(endpoint), gaps.size()));
+                Math.max(MIN_JOBS_PER_WORKER, Math.ceilDiv(RunningJob.findMaxThreadCount(endpoint), gaps.size())));
         boolean isRequired = isUrgent
                 && (worker == null || endpoint.monotonicNanos() < localExpiryNanos)
                 && runningJobs.stream().noneMatch(OwnedJob::isRequired);
@@ -189,11 +188,11 @@ final class ReplayScheduler implements OwnedJob.Listener {
 
     /** Returns the first gaps of the readers that share the next job, which all begin within its span. It is empty if no job is due. */
     private Map<ReplayReader, Span> selectNextGaps() {
-        boolean isWindowFull = isWindowFull();
+        boolean isBudgetExhausted = budget.isExhausted(jobs);
         Map<ReplayReader, Span> gapsByReader = new LinkedHashMap<>();
         for (ReplayReader reader : readers) {
             Span gap = reader.findFirstGap();
-            if (gap != null && (!isWindowFull || gap.from() == reader.getCursor())) {
+            if (gap != null && (!isBudgetExhausted || gap.from() == reader.getCursor())) {
                 gapsByReader.put(reader, gap);
             }
         }

@@ -17,6 +17,7 @@ public final class ReplayService {
     private final Endpoint endpoint;
     private final ReplayWorker worker;
     private final WorkerDirectory workers;
+    private final WorkerWarmUp warmUp;
     private final ReplayRoles roles;
     private final Map<Long, ReplayScheduler> schedulersByJobDuration = new TreeMap<>();
 
@@ -25,12 +26,14 @@ public final class ReplayService {
         this.endpoint = endpoint;
         worker = new ReplayWorker(endpoint, input, meter, queries);
         workers = new WorkerDirectory(endpoint, queries);
+        warmUp = new WorkerWarmUp(endpoint, worker, workers, new WarmUpSample.Finder(endpoint, input, workers::listStreams), queries);
         input.setLoadRanker(workers::rankLoad);
         roles = new ReplayRoles(endpoint);
     }
 
     public void start() {
         worker.start();
+        warmUp.start();
     }
 
     public void applyCatalog(CatalogSnapshot snapshot) {

@@ -1,5 +1,6 @@
 package org.australis.dataflow.replay;
 
+import org.australis.engine.plan.QueryPlan;
 import java.util.List;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -19,6 +20,11 @@ public record ReplayTask(
 
     /** A stage of the plan, which reads the output of the scans from {@code start} on, beginning with empty state. */
     public record Stage(int index, long start) {}
+
+    /** Returns whether jobs run {@code stage} too, because its warm-up is a small part of a job. It must read only scans. */
+    public static boolean includesStage(QueryPlan.Stage stage) {
+        return stage.partitionCount() == 1 && stage.lookback() <= ReplayService.BASE_JOB_DURATION / 10;
+    }
 
     void write(WireWriter writer) {
         writer.writeVarLong(queryId);

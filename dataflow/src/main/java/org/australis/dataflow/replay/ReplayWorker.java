@@ -1,5 +1,6 @@
 package org.australis.dataflow.replay;
 
+import org.australis.catalog.metadata.PartitionId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class ReplayWorker {
     private final JobPrograms programs;
     private final WakeupTimer idleTimer;
     private final List<RunningJob> jobs = new ArrayList<>();
+    private @Nullable RunningJob warmUpJob;
 
     /** {@code queries} is the host's live map. */
     ReplayWorker(Endpoint endpoint, CommittedInput input, WorkMeter meter, Map<Long, DeployedQuery> queries) {
@@ -35,6 +37,45 @@ final class ReplayWorker {
 
     void start() {
         endpoint.messenger().listen(Service.REPLAY, _ -> new JobHandler());
+    }
+
+    boolean canRunTask(ReplayTask task) {
+        return programs.canRunTask(task);
+    }
+
+    /** Runs {@code tasks} over the rows of {@code partition} alone, on one thread, unless or until an owner needs this worker. */
+    boolean tryStartWarmUp(List<ReplayTask> tasks, PartitionId partition, JobClient client) {
+        endWarmUp();
+        jobs.removeIf(RunningJob::isClosed);
+        if (!jobs.isEmpty()) {
+            return false;
+        }
+        warmUpJob = new RunningJob(
+                endpoint,
+                input,
+                meter,
+                programs,
+                client,
+                new JobMessage.Start(tasks, 0, false),
+                new JobInput(partition::equals),
+                () -> 1,
+                WorkMeter.Purpose.WARM_UP);
+        warmUpJob.setByteLimit(Long.MAX_VALUE);
+        restartIdleTimer();
+        return true;
+    }
+
+    private void endWarmUp() {
+        if (warmUpJob != null) {
+            warmUpJob.close();
+            warmUpJob = null;
+        }
+    }
+
+    /** Threads of one job wait for each other at every step, so the cores go to different jobs first. */
+    private int computeThreadLimit() {
+        long computingCount = jobs.stream().filter(RunningJob::isComputing).count();
+        return (int) Math.max(1, RunningJob.findMaxThreadCount(endpoint) / Math.max(1, computingCount));
     }
 
     private boolean canRunJob(JobMessage.Start start) {
@@ -51,7 +92,8 @@ final class ReplayWorker {
 
     private void releaseIdlePrograms() {
         jobs.removeIf(RunningJob::isClosed);
-        if (jobs.isEmpty()) {
+        if (jobs.isEmpty() && (warmUpJob == null || warmUpJob.isComplete() || warmUpJob.isClosed())) {
+            endWarmUp();
             programs.clearFactories();
         } else {
             restartIdleTimer();
@@ -72,7 +114,8 @@ final class ReplayWorker {
             switch (JobMessage.read(message)) {
                 case JobMessage.Start start
                 when job == null && canRunJob(start) -> {
-                    job = new RunningJob(endpoint, input, meter, programs, session, start);
+                    endWarmUp();
+ job = new RunningJob(endpoint, input, meter, programs, new JobClient.Remote(session), start, new JobInput(_ -> true), ReplayWorker.this::computeThreadLimit, WorkMeter.Purpose.RECOMPUTATION);
                     restartIdleTimer();
                     jobs.add(job);
                 }

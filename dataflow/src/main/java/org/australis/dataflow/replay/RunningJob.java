@@ -1,5 +1,6 @@
 package org.australis.dataflow.replay;
 
+import java.util.function.IntSupplier;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -16,7 +17,6 @@ import org.australis.dataflow.input.committed.CommittedInput;
 import org.australis.dataflow.input.committed.CommittedReader;
 import org.australis.dataflow.step.WorkMeter;
 import org.australis.transport.Endpoint;
-import org.australis.transport.session.Session;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,9 +43,11 @@ final class RunningJob {
 
     private final Endpoint endpoint;
     private final WorkMeter meter;
-    private final Session session;
+    private final JobClient client;
     private final JobOutbox outbox;
-    private final JobInput input = new JobInput();
+    private final JobInput input;
+    private final IntSupplier threadLimit;
+    private final WorkMeter.Purpose purpose;
 
     /** The tasks that have further messages, by their index. */
     private final Map<Integer, RunningTask> tasks = new LinkedHashMap<>();
@@ -67,17 +69,24 @@ final class RunningJob {
     private long stateStartNanos;
     private final Map<State, Long> durationsByState = new EnumMap<>(State.class);
 
+    /** {@code threadLimit} returns the most threads for the next step. */
     RunningJob(
             Endpoint endpoint,
             CommittedInput committedInput,
             WorkMeter meter,
             JobPrograms programs,
-            Session session,
-            JobMessage.Start start) {
+            JobClient client,
+            JobMessage.Start start,
+ JobInput input,
+ IntSupplier threadLimit,
+ WorkMeter.Purpose purpose) {
         this.endpoint = endpoint;
         this.meter = meter;
-        this.session = session;
-        outbox = new JobOutbox(session);
+        this.client = client;
+        this.input = input;
+        this.threadLimit = threadLimit;
+        this.purpose = purpose;
+        outbox = new JobOutbox(client);
         stateStartNanos = endpoint.monotonicNanos();
         expectedBytes = start.expectedBytes();
         account = endpoint.heap().openAccount(HeapBudget.Holder.REPLAY_JOBS);
@@ -107,16 +116,28 @@ final class RunningJob {
 
     void resumeJob() {
         outbox.sendMessages();
+        if (isComplete()) {
+            client.onCompletion();
+        }
         if (state == State.PAUSED) {
             account.setBytes(countAllocatedBytes() + getReader().countBufferedBytes());
         }
         if (state == State.PAUSED && !tasks.isEmpty() && outbox.getQueuedBytes() < getHeapBytes() / 8) {
             setState(State.READING);
             Futures.addCallbacks(getReader().readStep(), this::runStep, error -> {
-                LOG.debug("Ending a job of {}: {}", session.getPeerName(), error.getMessage());
+                LOG.debug("Ending a job of {}: {}", client.getName(), error.getMessage());
                 close();
             });
         }
+    }
+
+    boolean isComputing() {
+        return state == State.COMPUTING;
+    }
+
+    /** Returns whether the job has no further message, although its client has not closed it. */
+    boolean isComplete() {
+        return state == State.PAUSED && tasks.isEmpty() && outbox.isEmpty();
     }
 
     boolean isClosed() {
@@ -132,7 +153,7 @@ final class RunningJob {
         if (reader != null) {
             reader.close();
         }
-        session.close();
+        client.close();
     }
 
     /**
@@ -158,7 +179,7 @@ final class RunningJob {
                 tasks.put(tasks.size(), new RunningTask(endpoint.environment().clock(), programs, task, input));
                 scheduleNextTask(allTasks, programs, committedInput);
             } catch (RuntimeException exception) {
-                LOG.warn("Cannot start a job of {}", session.getPeerName(), exception);
+                LOG.warn("Cannot start a job of {}", client.getName(), exception);
                 close();
             }
         });
@@ -174,26 +195,24 @@ final class RunningJob {
                 .forEach(task -> task.cancelSlowStep(
                         endpoint.monotonicNanos() - 10 * endpoint.timeouts().sessionTimeoutNanos()));
         if (outbox.isEmpty()) {
-            session.send(new JobMessage.Heartbeat(!isSliceDue || state == State.COMPUTING)::write);
+            client.sendMessage(new JobMessage.Heartbeat(!isSliceDue || state == State.COMPUTING));
         }
         isSliceDue = true;
     }
 
     private void runStep(CommittedReader.Step rows) {
         setState(State.COMPUTING);
-        inputRowCount += rows.rowsBySource().stream()
-                .mapToLong(CommittedReader.SourceRows::rowCount)
-                .sum();
+        inputRowCount += rows.countRows();
         JobStep step = new JobStep(input, rows, getHeapBytes() * 3 / 8 - countAllocatedBytes(), account);
         List<RunningTask> runningTasks = List.copyOf(tasks.values());
         List<WorkMeter.Step> work =
-                runningTasks.stream().map(task -> task.describeStep(step)).toList();
+                runningTasks.stream().map(task -> task.describeStep(step, purpose)).toList();
         int threadCount = Math.clamp(
                 work.stream().mapToLong(WorkMeter.Step::rowCount).sum()
                         / STEPS_PER_THREAD
                         / endpoint.capacities().stepRowCount(),
                 1,
-                Math.min(runningTasks.size(), findMaxThreadCount(endpoint)));
+                Math.min(runningTasks.size(), threadLimit.getAsInt()));
         List<CompletableFuture<Boolean>> results = new ArrayList<>();
         for (int thread = 0; thread < threadCount; thread++) {
             int[] indexes = IntStream.iterate(
@@ -239,7 +258,7 @@ final class RunningJob {
                     "Computed {} steps with {} rows for {}; nanoseconds by state: {}",
                     stepCount,
                     inputRowCount,
-                    session.getPeerName(),
+                    client.getName(),
                     durationsByState);
             getReader().close();
         }

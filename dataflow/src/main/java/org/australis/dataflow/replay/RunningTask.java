@@ -158,7 +158,7 @@ final class RunningTask {
     }
 
     /** Describes the work of {@link #runStep}. */
-    WorkMeter.Step describeStep(JobStep next) {
+    WorkMeter.Step describeStep(JobStep next, WorkMeter.Purpose purpose) {
         long to = Math.min(next.getEnd(), task.to());
         int rowCount = IntStream.range(0, scans.size())
                 .map(port -> scans.get(port).cursor < to ? next.countRows(inputs.get(port)) : 0)
@@ -166,7 +166,7 @@ final class RunningTask {
         return new WorkMeter.Step(
                 identity.fragment() + "/job",
                 true,
-                WorkMeter.Purpose.RECOMPUTATION,
+                purpose,
                 Math.clamp(task.from(), cursor, to),
                 to,
                 rowCount);

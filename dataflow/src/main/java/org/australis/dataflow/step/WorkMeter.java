@@ -12,7 +12,9 @@ public final class WorkMeter {
         TENTATIVE,
         REVISION,
         /** A scan's answer to a fetch. */
-        RECOMPUTATION
+        RECOMPUTATION,
+        /** The discarded work that makes a replay worker compile its operators. */
+        WARM_UP
     }
 
     /** The totals since the node started. */

@@ -1,5 +1,6 @@
 package org.australis.dataflow.replay;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -44,6 +45,11 @@ class ReplaySchedulerTest {
         @Override
         public long findMinJobDuration() {
             return 0;
+        }
+
+        @Override
+        public Set<String> findInputRegions() {
+            return Set.of();
         }
 
         @Override

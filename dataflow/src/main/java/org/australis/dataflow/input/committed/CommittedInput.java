@@ -31,6 +31,7 @@ public final class CommittedInput {
     private final Function<PartitionId, List<String>> memberLister;
     private final Map<String, Long> failureNanosByMember = new HashMap<>();
     private final SpillMemory spillMemory;
+    private final ReadStripes stripes;
     private ToIntBiFunction<PartitionId, String> loadRanker = (_, _) -> 0;
     private long spilledBytes;
 
@@ -45,6 +46,7 @@ public final class CommittedInput {
         this.spillMemory = spillMemory;
         this.endpoint = endpoint;
         this.memberLister = memberLister;
+        stripes = new ReadStripes(endpoint);
     }
 
     /** Readers ask a partition's members in one region in ascending order of {@code newLoadRanker}. */
@@ -84,7 +86,7 @@ public final class CommittedInput {
     List<String> listMembers(PartitionId partition) {
         return sortByLoad(
                         memberLister.apply(partition),
-                        this::findRegion,
+                        endpoint.config()::findRegion,
                         member -> loadRanker.applyAsInt(partition, member))
                 .stream()
                 .sorted(Comparator.comparingLong(member -> failureNanosByMember.getOrDefault(member, Long.MIN_VALUE)))
@@ -101,13 +103,8 @@ public final class CommittedInput {
                 .toList();
     }
 
-    /** Returns an empty string if this node's configuration lacks {@code member}. */
-    private String findRegion(String member) {
-        return endpoint.config().nodes().stream()
-                .filter(node -> node.name().equals(member))
-                .map(node -> node.region())
-                .findFirst()
-                .orElse("");
+    ReadStripes getStripes() {
+        return stripes;
     }
 
     /** Returns null if {@code payload} must stay in the heap. */

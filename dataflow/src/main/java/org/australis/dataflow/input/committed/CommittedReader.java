@@ -21,7 +21,12 @@ public final class CommittedReader {
     public record SourceRows(int rowCount, Supplier<Batch> decoder) {}
 
     /** All rows from the end of the previous step until {@code to}, for each source. */
-    public record Step(long to, List<SourceRows> rowsBySource) {}
+    public record Step(long to, List<SourceRows> rowsBySource) {
+        /** Returns an estimate, which is 0 only if there are no rows. */
+        public long countRows() {
+            return rowsBySource.stream().mapToLong(SourceRows::rowCount).sum();
+        }
+    }
 
     private final Endpoint endpoint;
     private final List<SourceReader> readers;

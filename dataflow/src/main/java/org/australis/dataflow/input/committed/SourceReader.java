@@ -189,7 +189,7 @@ final class SourceReader implements SessionHandler {
 
     private void closeSession() {
         if (session != null) {
-            session.close();
+            input.getStripes().closeSession(session);
             session = null;
         }
     }
@@ -271,7 +271,7 @@ final class SourceReader implements SessionHandler {
     private void askNextMember() {
         if (!remainingMembers.isEmpty()) {
             timeout.recordActivity();
-            session = endpoint.messenger().connect(remainingMembers.remove(), Service.INPUT, TrafficClass.BULK, this);
+            session = input.getStripes().openSession(remainingMembers.remove(), this);
             return;
         }
         firstFailureNanos = Math.min(firstFailureNanos, endpoint.monotonicNanos());
