@@ -28,7 +28,7 @@ import org.australis.transport.Endpoint;
  * correction. The rate, the bandwidth and all capacities are divided by {@link #SCALE}, so windows fill as they do at full size.
  */
 final class ScaledStorm {
-    private static final int SCALE = Integer.getInteger("scale",64);
+    private static final int SCALE = 64;
     private static final int REGION_COUNT = 12;
     private static final int SITE_COUNT = 60;
     private static final int STREAMS_PER_SITE = 1;

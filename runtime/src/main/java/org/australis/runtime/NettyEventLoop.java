@@ -1,9 +1,9 @@
 package org.australis.runtime;
 
-import java.lang.management.CompilationMXBean;
-import java.lang.management.ManagementFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;

@@ -5,12 +5,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.australis.core.io.BootMemory;
 import org.australis.core.io.BootRegisters;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
+import org.australis.core.io.Scheduler;
 import org.australis.core.io.Timeouts;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ public final class SimulatedProcess {
     private @Nullable Supplier<MeteredLoop> loopFactory;
     private boolean poweredOn = true;
     private int workerSlowdown = 1;
+    private LongSupplier compilationClock = () -> Scheduler.NO_COMPILER;
     private long wallClockOffset;
     private byte @Nullable [] bootMemoryValue;
     private final Map<String, byte[]> bootRegisterValues = new HashMap<>();
@@ -123,6 +126,7 @@ public final class SimulatedProcess {
         poweredOn = true;
         SimulatedScheduler scheduler = new SimulatedScheduler(name, events, random.split());
         scheduler.setWorkerSlowdown(workerSlowdown);
+        scheduler.setCompilationClock(compilationClock);
         if (loopFactory != null) {
             scheduler.setMeteredLoop(loopFactory.get());
         }
@@ -183,6 +187,10 @@ public final class SimulatedProcess {
         if (run != null) {
             run.scheduler().setWorkerSlowdown(factor);
         }
+    }
+
+    void setCompilationClock(LongSupplier clock) {
+        compilationClock = clock;
     }
 
     /** Makes every step of this run take a random time of up to {@code nanos} on a worker. 0 restores the normal speed. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.australis.core.io.RepeatingTimer;
@@ -32,6 +33,7 @@ final class SimulatedScheduler implements Scheduler {
     private long nextBackgroundSequence;
     private long backgroundStartTime;
     private int workerSlowdown = 1;
+    private LongSupplier compilationClock = () -> NO_COMPILER;
     private long minStepNanos;
     private long maxStepNanos;
     private long pauseTime = Long.MAX_VALUE;
@@ -220,6 +222,15 @@ final class SimulatedScheduler implements Scheduler {
     void setStepNanos(long minNanos, long maxNanos) {
         minStepNanos = minNanos;
         maxStepNanos = maxNanos;
+    }
+
+    @Override
+    public long getCompilationNanos() {
+        return compilationClock.getAsLong();
+    }
+
+    void setCompilationClock(LongSupplier clock) {
+        compilationClock = clock;
     }
 
     void setWorkerSlowdown(int factor) {

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.FatalErrors;
 import org.australis.core.io.Scheduler;
@@ -45,6 +46,7 @@ public final class SimulatedWorld {
     private final SimulatedNetwork network;
     private @Nullable Throwable reportedFailure;
     private Capacities capacities = Capacities.DEFAULT;
+    private LongSupplier compilationClock = () -> Scheduler.NO_COMPILER;
     private Timeouts timeouts = Timeouts.DEFAULT;
     private long eventCount;
     private long eventCountAtInstant;
@@ -81,6 +83,11 @@ public final class SimulatedWorld {
         this.capacities = capacities;
     }
 
+    /** Sets the source of {@link Scheduler#getCompilationNanos} for the processes that are added from now on. */
+    public void setCompilationClock(LongSupplier clock) {
+        compilationClock = clock;
+    }
+
     /** Sets the timeouts of the processes that are added from now on. */
     public void setTimeouts(Timeouts timeouts) {
         this.timeouts = timeouts;
@@ -95,6 +102,7 @@ public final class SimulatedWorld {
     public SimulatedProcess addProcess(String name, String region) {
         SimulatedProcess process =
                 new SimulatedProcess(name, region, events, network, random.split(), capacities, timeouts);
+        process.setCompilationClock(compilationClock);
         if (processes.putIfAbsent(name, process) != null) {
             throw new IllegalArgumentException("process '" + name + "' already exists");
         }

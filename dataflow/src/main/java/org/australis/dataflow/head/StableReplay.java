@@ -1,14 +1,14 @@
 package org.australis.dataflow.head;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.australis.catalog.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Timeouts;
 import org.australis.core.time.Timestamps;

@@ -1,11 +1,11 @@
 package org.australis.dataflow.replay;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryStreams;
@@ -79,10 +79,7 @@ final class JobInput {
             PartitionId partition = new PartitionId(table.name(), region);
             if (scan.start() < to && partitionFilter.test(partition)) {
                 SourceBuilder builder = builders.computeIfAbsent(
-                        new SourceKey(
-partition,
-                                scan.membershipVersion(),
-                                isExclusive ? input : null),
+                        new SourceKey(partition, scan.membershipVersion(), isExclusive ? input : null),
                         _ -> new SourceBuilder(builders.size(), table.schema()));
                 if (!builder.streamLists.contains(streams)) {
                     builder.streamLists.add(streams);

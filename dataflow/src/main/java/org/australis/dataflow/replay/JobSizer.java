@@ -35,7 +35,9 @@ final class JobSizer {
         targetNanos = environment.timeouts().sessionTimeoutNanos() / 2;
         minRowCount = (long) MIN_STEP_COUNT * environment.capacities().stepRowCount();
         duration = minDuration;
-        expectedBytes = Math.min(environment.capacities().heapBytes() / 8, (long) FIRST_JOB_CREDIT_COUNT * environment.capacities().creditBytes());
+        expectedBytes = Math.min(
+                environment.capacities().heapBytes() / 8,
+                (long) FIRST_JOB_CREDIT_COUNT * environment.capacities().creditBytes());
     }
 
     /** Shorter jobs end sooner, and more of them run in parallel, but each has a warm-up. */

@@ -1,9 +1,9 @@
 package org.australis.dataflow.replay;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;

@@ -1,6 +1,5 @@
 package org.australis.dataflow.replay;
 
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -8,9 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.australis.core.time.Span;
 import org.australis.dataflow.step.WakeupTimer;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the backlog of a node's readers into jobs. A job has the earliest span that no other computes, for all readers that need
@@ -158,16 +159,13 @@ final class ReplayScheduler implements OwnedJob.Listener {
             return false;
         }
         List<OwnedJob> runningJobs = listRunningJobs();
-        // A job has at most one thread per task.
-        String worker = workers.findWorker(
-                gaps.keySet().stream()
-                        .flatMap(reader -> reader.getInputRegions().stream())
-                        .collect(Collectors.toSet()),
-                runningJobs.stream().map(OwnedJob::getWorker).toList(),
-                Math.max(MIN_JOBS_PER_WORKER, Math.ceilDiv(RunningJob.findMaxThreadCount(endpoint), gaps.size())));
+        String worker = findWorker(gaps, runningJobs);
         boolean isRequired = isUrgent
                 && (worker == null || endpoint.monotonicNanos() < localExpiryNanos)
                 && runningJobs.stream().noneMatch(OwnedJob::isRequired);
+        if (worker == null && !isRequired) {
+            worker = hasWaitingReader(gaps) ? tryFreeWorker(gaps) : null;
+        }
         if (worker == null && !isRequired) {
             return false;
         }
@@ -184,6 +182,40 @@ final class ReplayScheduler implements OwnedJob.Listener {
                 new JobMessage.Start(tasks, sizer.getExpectedBytes(), isRequired),
                 this));
         return true;
+    }
+
+    private @Nullable String findWorker(Map<ReplayReader, Span> gaps, List<OwnedJob> runningJobs) {
+        // A job has at most one thread per task.
+        return workers.findWorker(
+                gaps.keySet().stream()
+                        .flatMap(reader -> reader.getInputRegions().stream())
+                        .collect(Collectors.toSet()),
+                runningJobs.stream().map(OwnedJob::getWorker).toList(),
+                Math.max(MIN_JOBS_PER_WORKER, Math.ceilDiv(RunningJob.findMaxThreadCount(endpoint), gaps.size())));
+    }
+
+    /** Ends the job of {@link #findUnawaitedJob} if its worker can then take the job of {@code gaps}, and returns that worker. */
+    private @Nullable String tryFreeWorker(Map<ReplayReader, Span> gaps) {
+        OwnedJob job = findUnawaitedJob();
+        String worker = job == null
+                ? null
+                : findWorker(
+                        gaps,
+                        listRunningJobs().stream()
+                                .filter(other -> !other.equals(job))
+                                .toList());
+        if (job != null && worker != null) {
+            job.endSession(OwnedJob.Outcome.FINISHED);
+        }
+        return worker;
+    }
+
+    /** Returns the newest running job that no reader waits for, or null. */
+    private @Nullable OwnedJob findUnawaitedJob() {
+        return listRunningJobs().reversed().stream()
+                .filter(job -> !job.isRequired() && !job.isNextFor(ReplayReader::isWaiting))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the first gaps of the readers that share the next job, which all begin within its span. It is empty if no job is due. */
@@ -249,11 +281,9 @@ final class ReplayScheduler implements OwnedJob.Listener {
      * ended in that way, so {@link #startJobs} terminates.
      */
     private boolean tryReserveJob(boolean isReaderBlocked, boolean isReaderWaiting) {
-        if (isReaderWaiting && listRunningJobs().size() > MAX_JOB_COUNT) {
-            listRunningJobs().reversed().stream()
-                    .filter(job -> !job.isNextFor(ReplayReader::isWaiting))
-                    .findFirst()
-                    .ifPresent(job -> job.endSession(OwnedJob.Outcome.FINISHED));
+        OwnedJob job = isReaderWaiting && listRunningJobs().size() > MAX_JOB_COUNT ? findUnawaitedJob() : null;
+        if (job != null) {
+            job.endSession(OwnedJob.Outcome.FINISHED);
         }
         // While a job is much slower than its input arrived, further ones would only take its processing time.
         return isReaderBlocked

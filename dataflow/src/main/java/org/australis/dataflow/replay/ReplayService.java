@@ -26,7 +26,8 @@ public final class ReplayService {
         this.endpoint = endpoint;
         worker = new ReplayWorker(endpoint, input, meter, queries);
         workers = new WorkerDirectory(endpoint, queries);
-        warmUp = new WorkerWarmUp(endpoint, worker, workers, new WarmUpSample.Finder(endpoint, input, workers::listStreams), queries);
+        warmUp = new WorkerWarmUp(
+                endpoint, worker, workers, new WarmUpSample.Finder(endpoint, input, workers::listStreams), queries);
         input.setLoadRanker(workers::rankLoad);
         roles = new ReplayRoles(endpoint);
     }

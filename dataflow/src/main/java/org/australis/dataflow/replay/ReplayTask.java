@@ -1,9 +1,9 @@
 package org.australis.dataflow.replay;
 
-import org.australis.engine.plan.QueryPlan;
 import java.util.List;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.engine.plan.QueryPlan;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package org.australis.dataflow.replay;
 
-import org.australis.catalog.metadata.PartitionId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.io.HeapBudget;
 import org.australis.core.wire.WireReader;
 import org.australis.dataflow.deployment.DeployedQuery;
@@ -115,7 +115,16 @@ final class ReplayWorker {
                 case JobMessage.Start start
                 when job == null && canRunJob(start) -> {
                     endWarmUp();
- job = new RunningJob(endpoint, input, meter, programs, new JobClient.Remote(session), start, new JobInput(_ -> true), ReplayWorker.this::computeThreadLimit, WorkMeter.Purpose.RECOMPUTATION);
+                    job = new RunningJob(
+                            endpoint,
+                            input,
+                            meter,
+                            programs,
+                            new JobClient.Remote(session),
+                            start,
+                            new JobInput(_ -> true),
+                            ReplayWorker.this::computeThreadLimit,
+                            WorkMeter.Purpose.RECOMPUTATION);
                     restartIdleTimer();
                     jobs.add(job);
                 }

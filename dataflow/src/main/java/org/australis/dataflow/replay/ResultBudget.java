@@ -37,14 +37,17 @@ final class ResultBudget {
 
     /** Calls {@link OwnedJob#updateSession} of each running job. */
     void grantCredit(List<OwnedJob> jobs) {
-        double rate = jobs.stream().mapToDouble(OwnedJob::computeOutputRate).max().orElse(0);
+        double rate =
+                jobs.stream().mapToDouble(OwnedJob::computeOutputRate).max().orElse(0);
         outputRate = rate > 0 ? rate : outputRate;
-        List<OwnedJob> reachedJobs = jobs.stream().filter(job -> job.isNextFor(_ -> true)).toList();
+        List<OwnedJob> reachedJobs =
+                jobs.stream().filter(job -> job.isNextFor(_ -> true)).toList();
         List<OwnedJob> laterJobs = jobs.stream()
                 .filter(job -> !reachedJobs.contains(job))
                 .sorted(Comparator.comparingLong(OwnedJob::getFrom))
                 .toList();
-        long freeBytes = computePrefetchBytes() - laterJobs.stream().mapToLong(OwnedJob::countReservedBytes).sum();
+        long freeBytes = computePrefetchBytes()
+                - laterJobs.stream().mapToLong(OwnedJob::countReservedBytes).sum();
         for (OwnedJob job : reachedJobs) {
             if (job.isRunning()) {
                 job.updateSession(heap.getHeapBytes() / REACHED_DIVISOR / reachedJobs.size());

@@ -1,6 +1,5 @@
 package org.australis.dataflow.replay;
 
-import java.util.function.IntSupplier;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.australis.core.io.Futures;
 import org.australis.core.io.HeapBudget;
@@ -77,9 +77,9 @@ final class RunningJob {
             JobPrograms programs,
             JobClient client,
             JobMessage.Start start,
- JobInput input,
- IntSupplier threadLimit,
- WorkMeter.Purpose purpose) {
+            JobInput input,
+            IntSupplier threadLimit,
+            WorkMeter.Purpose purpose) {
         this.endpoint = endpoint;
         this.meter = meter;
         this.client = client;
@@ -205,8 +205,9 @@ final class RunningJob {
         inputRowCount += rows.countRows();
         JobStep step = new JobStep(input, rows, getHeapBytes() * 3 / 8 - countAllocatedBytes(), account);
         List<RunningTask> runningTasks = List.copyOf(tasks.values());
-        List<WorkMeter.Step> work =
-                runningTasks.stream().map(task -> task.describeStep(step, purpose)).toList();
+        List<WorkMeter.Step> work = runningTasks.stream()
+                .map(task -> task.describeStep(step, purpose))
+                .toList();
         int threadCount = Math.clamp(
                 work.stream().mapToLong(WorkMeter.Step::rowCount).sum()
                         / STEPS_PER_THREAD

@@ -164,12 +164,7 @@ final class RunningTask {
                 .map(port -> scans.get(port).cursor < to ? next.countRows(inputs.get(port)) : 0)
                 .sum();
         return new WorkMeter.Step(
-                identity.fragment() + "/job",
-                true,
-                purpose,
-                Math.clamp(task.from(), cursor, to),
-                to,
-                rowCount);
+                identity.fragment() + "/job", true, purpose, Math.clamp(task.from(), cursor, to), to, rowCount);
     }
 
     /** Records a failure instead of throwing it. */

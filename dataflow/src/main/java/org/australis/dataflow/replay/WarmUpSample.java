@@ -76,20 +76,23 @@ record WarmUpSample(PartitionId partition, Span span) {
 
         private CompletableFuture<Optional<WarmUpSample>> countRows(
                 CommittedReader reader, WarmUpSample sample, long previousRowCount) {
-            return reader.readStep().thenComposeAsync(step -> {
-                long rowCount = previousRowCount + step.countRows();
-                long stepRowCount = endpoint.capacities().stepRowCount();
-                Span span = sample.span();
-                if (step.to() < span.to() && rowCount < MAX_STEP_COUNT * stepRowCount) {
-                    return countRows(reader, sample, rowCount);
-                }
-                if (rowCount < MIN_STEP_COUNT * stepRowCount) {
-                    sparseEnd = span.to();
-                    return CompletableFuture.completedFuture(Optional.empty());
-                }
-                return CompletableFuture.completedFuture(Optional.of(
-                        new WarmUpSample(sample.partition(), new Span(span.from(), Math.min(step.to(), span.to())))));
-            }, endpoint.scheduler()::execute);
+            return reader.readStep()
+                    .thenComposeAsync(
+                            step -> {
+                                long rowCount = previousRowCount + step.countRows();
+                                long stepRowCount = endpoint.capacities().stepRowCount();
+                                Span span = sample.span();
+                                if (step.to() < span.to() && rowCount < MAX_STEP_COUNT * stepRowCount) {
+                                    return countRows(reader, sample, rowCount);
+                                }
+                                if (rowCount < MIN_STEP_COUNT * stepRowCount) {
+                                    sparseEnd = span.to();
+                                    return CompletableFuture.completedFuture(Optional.empty());
+                                }
+                                return CompletableFuture.completedFuture(Optional.of(new WarmUpSample(
+                                        sample.partition(), new Span(span.from(), Math.min(step.to(), span.to())))));
+                            },
+                            endpoint.scheduler()::execute);
         }
     }
 }

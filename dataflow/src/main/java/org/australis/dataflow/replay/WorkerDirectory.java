@@ -1,6 +1,5 @@
 package org.australis.dataflow.replay;
 
-import org.australis.catalog.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,9 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.config.ClusterConfig;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.transport.Endpoint;
@@ -42,13 +43,17 @@ final class WorkerDirectory {
 
     /**
      * Returns the worker that occurs least often in {@code busyNodes}, or null if all are suspended or occur {@code maxJobCount} times. It is
-     * in this node's region or in {@code inputRegions}, which are reachable whenever the job can run.
+     * in this node's region or in {@code inputRegions}, which are reachable whenever the job can run, unless those have no worker.
      */
     @Nullable
     String findWorker(Set<String> inputRegions, Collection<String> busyNodes, int maxJobCount) {
         retryNanosByNode.values().removeIf(retryNanos -> retryNanos <= endpoint.monotonicNanos());
         List<ClusterConfig.Node> workers = new ArrayList<>(getPool().workers());
-        workers.removeIf(worker -> !inputRegions.contains(worker.region()) && !isInOwnRegion(worker));
+        Predicate<ClusterConfig.Node> isNear =
+                worker -> inputRegions.contains(worker.region()) || isInOwnRegion(worker);
+        if (workers.stream().anyMatch(isNear)) {
+            workers.removeIf(isNear.negate());
+        }
         // Owners that start together begin with different workers.
         Collections.shuffle(workers, new SplittableRandom(endpoint.name().hashCode()));
         return workers.stream()

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Makes a worker's JVM compile the operators before a correction needs them. It runs the tasks of new queries over a {@link WarmUpSample} of
  * its own region in rounds, and discards their output, until the compilers are nearly idle. See journal/warm-worker-pool.md.
  *
- * <p>Invariants: no fault or lateness starts a warm-up, and no other node gets its output. It has one thread of low priority for at most half
+ * <p>Invariants: a process warms up once per query, whatever faults or lateness follow, and no other node gets the output. It has one thread of low priority for at most half
  * of the time, and none while the worker has a job. A node with heads needs none, since its live rows have the same effect.
  */
 final class WorkerWarmUp {
@@ -125,7 +125,9 @@ final class WorkerWarmUp {
                         query.getEntry().id(),
                         stages.get(index).inputs().stream()
                                 .map(scan -> new ReplayTask.Scan(
-                                        scan.index(), query.getTable(scan.index()).membershipVersion(), span.from()))
+                                        scan.index(),
+                                        query.getTable(scan.index()).membershipVersion(),
+                                        span.from()))
                                 .toList(),
                         ReplayTask.includesStage(stages.get(index)) ? new ReplayTask.Stage(index, span.from()) : null,
                         span.from(),

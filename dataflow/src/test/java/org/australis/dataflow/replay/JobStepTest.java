@@ -25,7 +25,7 @@ class JobStepTest {
 
     private JobStep createStep(long freeBytes) {
         return new JobStep(
-                new JobInput(),
+                new JobInput(_ -> true),
                 new CommittedReader.Step(0, List.of()),
                 freeBytes,
                 heap.openAccount(HeapBudget.Holder.REPLAY_JOBS));

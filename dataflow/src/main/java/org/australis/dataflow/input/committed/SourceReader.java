@@ -17,10 +17,8 @@ import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.transport.Endpoint;
-import org.australis.transport.session.Service;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.SessionHandler;
-import org.australis.transport.session.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the rows of one source under credit. When a member fails or refuses, the next one continues where it has stopped. */

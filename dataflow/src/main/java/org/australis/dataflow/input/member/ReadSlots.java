@@ -7,7 +7,8 @@ import org.australis.core.io.Scheduler;
 
 /** Limits how many steps over backlog a member reads at once, since each holds its log entries and their decoded rows. */
 final class ReadSlots {
-    private static final long HEAP_BYTES_PER_SLOT = 32 << 20;
+    /** The heap per slot, in multiples of {@code Capacities.creditBytes}, which is the most output of a slot's steps. */
+    private static final long CREDITS_PER_SLOT = 8;
 
     private record Waiter(long time, long sequence, Runnable step) {}
 
@@ -19,7 +20,11 @@ final class ReadSlots {
 
     ReadSlots(Environment environment) {
         scheduler = environment.scheduler();
-        freeCount = Math.max(2, environment.capacities().heapBytes() / HEAP_BYTES_PER_SLOT);
+        freeCount = Math.max(
+                2,
+                environment.capacities().heapBytes()
+                        / CREDITS_PER_SLOT
+                        / environment.capacities().creditBytes());
     }
 
     /** Runs {@code step} in the background once a slot is free, earliest event time first. The step must release the slot. */
