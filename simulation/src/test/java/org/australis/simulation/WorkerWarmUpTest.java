@@ -33,7 +33,7 @@ class WorkerWarmUpTest {
     @Test
     void everyJobRunsOnAWorkerThatHasRunItsQueries() {
         Simulation simulation = startSimulation(DENSE_STEP_ROW_COUNT, 0);
-        simulation.runFor(45 * SECOND);
+        simulation.runFor(30 * SECOND);
         Map<String, Long> stepCounts = new TreeMap<>(warmUpStepCountsByNode);
         simulation.getNetwork().isolate("r2");
         simulation.runFor(30 * SECOND);
@@ -63,6 +63,7 @@ class WorkerWarmUpTest {
                 .anySatisfy((node, count) ->
                         assertThat(warmUpStepCountsByNode.get(node)).isGreaterThan(count));
         correctOutput(simulation);
+        simulation.verify();
     }
 
     @Test
@@ -77,7 +78,6 @@ class WorkerWarmUpTest {
         world.runUntil(
                 () -> simulation.getSubscribers().stream().allMatch(SubscriberHistory::isStableAndCurrent),
                 20 * SECOND);
-        simulation.verify();
     }
 
     private Simulation startSimulation(int stepRowCount, long compilationNanos) {
@@ -86,7 +86,7 @@ class WorkerWarmUpTest {
         world.setCompilationClock(compilationClock);
         Simulation simulation = new Simulation(
                 world,
-                new Topology(3, 6, 1),
+                new Topology(3, 12, 1),
                 List.of(
                         QuerySpec.of(QueryTemplate.TUMBLE, "regions = 'r1,r3', parallelism = 1"),
                         QuerySpec.of(QueryTemplate.SELF_JOIN, "regions = 'r1,r3', parallelism = 1")));
