@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
  * update with another history is never applied. If its sender follows a leader, the copy has diverged from the catalog.
  */
 final class CatalogCopy {
-    /** The id of a catalog that has a leader, and a node that has it. */
-    record OtherCatalog(long id, String source) {}
+    /** A version of a catalog that has a leader, and a node that has it. */
+    record OtherCatalog(long id, long version, String source) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
     private static final FileFormat FORMAT = FileFormats.CATALOG_COPY;
@@ -74,7 +74,7 @@ final class CatalogCopy {
         return divergence;
     }
 
-    /** Returns the leader's catalog if it has another id than this copy, and otherwise null. */
+    /** Returns the leader's catalog if this copy has diverged from it, and otherwise null. */
     @Nullable
     OtherCatalog findOtherCatalog() {
         return otherCatalog;
@@ -92,8 +92,8 @@ final class CatalogCopy {
                         + "; restore the voters' latest disks, or erase this node's";
                 LOG.error("{}", divergence);
             }
-            if (hasLeader && catalogId != update.catalogId()) {
-                otherCatalog = new OtherCatalog(update.catalogId(), source);
+            if (hasLeader) {
+                otherCatalog = new OtherCatalog(update.catalogId(), delta.getToVersion(), source);
                 receiptListener.run();
             }
             return false;

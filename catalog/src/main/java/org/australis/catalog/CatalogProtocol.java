@@ -9,7 +9,7 @@ import org.australis.protocol.security.Permission;
 public final class CatalogProtocol {
     /** Sent to every voter. The leader appends the part, and each voter answers when it has applied it. */
     public static final RpcMethod<SubmitRequest, SubmitResponse> SUBMIT =
-            new RpcMethod<>("catalog_submit", SubmitRequest.class, SubmitResponse.class);
+            new RpcMethod<>("catalog_submit", SubmitRequest.class, SubmitResponse.class, Permission.ANY_NODE);
 
     /** Returns the leader's version, once a majority has confirmed the leader. */
     public static final RpcMethod<VersionRequest, VersionResponse> GET_LEADER_VERSION = new RpcMethod<>(

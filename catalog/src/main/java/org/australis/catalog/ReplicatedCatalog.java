@@ -12,7 +12,6 @@ import org.australis.catalog.CatalogProtocol.SubmitRequest;
 import org.australis.catalog.CatalogProtocol.SubmitResponse;
 import org.australis.catalog.CatalogProtocol.VersionRequest;
 import org.australis.catalog.CatalogProtocol.VersionResponse;
-import org.australis.catalog.metadata.OriginEntry;
 import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
@@ -372,8 +371,7 @@ public final class ReplicatedCatalog implements Catalog {
     }
 
     private void publishOrigin() {
-        endpoint.authenticator()
-                .setCatalogOrigin(OriginEntry.findOrigin(copy.getReceivedState()), restoreDetector.hasMissedRestore());
+        endpoint.authenticator().setCatalogOrigin(restoreGuard.getOrigin(), restoreDetector.hasMissedRestore());
     }
 
     private void notifyReceiptListeners() {

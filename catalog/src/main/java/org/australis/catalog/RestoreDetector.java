@@ -6,14 +6,15 @@ import org.australis.core.wire.WireReader;
 import org.australis.transport.Endpoint;
 
 /**
- * Finds out whether a leader with another catalog id continues a backup. Otherwise the voters have lost their disks and founded an empty
- * catalog, and this node may have the only copies.
+ * Finds out whether a leader from which this node's copy has diverged continues a backup. Otherwise the voters have lost their disks and
+ * founded an empty catalog, or were rolled back unnoticed, and this node may have the only copies.
  */
 final class RestoreDetector {
     private final Endpoint endpoint;
     private final CatalogCopy copy;
     private final Runnable changeListener;
     private long checkedCatalogId;
+    private long checkedVersion;
     private boolean isRestored;
     private boolean isChecking;
 
@@ -28,10 +29,13 @@ final class RestoreDetector {
         return other != null && other.id() == checkedCatalogId && isRestored;
     }
 
-    /** Reads the other catalog once. After a failure, the next call tries again. */
+    /** Reads the other catalog once per version, until it shows a restore. After a failure, the next call tries again. */
     void checkOtherCatalog() {
         CatalogCopy.OtherCatalog other = copy.findOtherCatalog();
-        if (other == null || other.id() == checkedCatalogId || isChecking) {
+        if (other == null
+                || isChecking
+                || hasMissedRestore()
+                || (other.id() == checkedCatalogId && other.version() == checkedVersion)) {
             return;
         }
         isChecking = true;
@@ -47,7 +51,9 @@ final class RestoreDetector {
                     CatalogProtocol.Update update = CatalogProtocol.Update.read(new WireReader(response.update()));
                     if (update.catalogId() == other.id()) {
                         checkedCatalogId = other.id();
-                        isRestored = OriginEntry.findOrigin(CatalogState.EMPTY.applyDelta(update.delta())) != 0;
+                        checkedVersion = other.version();
+                        long origin = OriginEntry.findOrigin(CatalogState.EMPTY.applyDelta(update.delta()));
+                        isRestored = origin != 0 && origin != OriginEntry.findOrigin(copy.getReceivedState());
                         changeListener.run();
                     }
                 },

@@ -1,5 +1,6 @@
 package org.australis.catalog;
 
+import org.australis.catalog.metadata.OriginEntry;
 import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.core.io.BootMemory;
 import org.australis.core.io.Environment;
@@ -29,6 +30,12 @@ final class RestoreGuard {
                 && stored.catalogId() == copy.getCatalogId()
                 && stored.version() > copy.getReceivedVersion();
         unresolvedRestores = new UnresolvedRestores(environment.storage(), "catalog/restores/node", isRolledBack);
+    }
+
+    /** A waiting node does not know which history it belongs to, so it exchanges data only with other waiting nodes. */
+    long getOrigin() {
+        long origin = OriginEntry.findOrigin(copy.getReceivedState());
+        return isWaiting() ? ~origin : origin;
     }
 
     boolean isWaiting() {

@@ -1,5 +1,6 @@
 package org.australis.catalog;
 
+import java.util.Arrays;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
@@ -24,6 +25,12 @@ public record TransactionPart(long transactionId, int index, int partCount, byte
     /** Returns the identifier under which a repeated submission of this part takes effect once. */
     public long computeRequestId() {
         return transactionId + index;
+    }
+
+    public boolean isEmptyTransaction() {
+        WireWriter writer = new WireWriter();
+        Transaction.create().write(writer);
+        return partCount == 1 && Arrays.equals(bytes, writer.toByteArray());
     }
 
     public boolean completesTransaction() {

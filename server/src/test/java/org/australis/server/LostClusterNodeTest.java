@@ -27,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All three nodes have been restored from a backup, and n2 then starts with another directory. */
 @Timeout(120)
@@ -100,7 +99,6 @@ class LostClusterNodeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N3561", withExceptions = AssertionError.class)
     void nodeOfAnEarlierRestoreOfTheSameBackupExchangesNoData() throws Exception {
         ClusterDirectory clusterDirectory = cluster.getDirectory();
         List<String> nodes = clusterDirectory.readConfig().listNodeNames("r01");

@@ -111,7 +111,7 @@ public final class Authenticator {
         revocationListeners.add(listener);
     }
 
-    /** Returns the id of the restored backup that this node's catalog continues, or 0 if there is none or the node has no catalog. */
+    /** Returns the id of the history that the last restore began, or 0 if there was none or the node has no catalog. */
     public long getCatalogOrigin() {
         return catalogOrigin;
     }

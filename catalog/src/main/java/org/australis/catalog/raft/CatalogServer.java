@@ -15,6 +15,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +57,13 @@ final class CatalogServer {
     }
 
     void start() {
-        endpoint.rpc().register(CatalogProtocol.SUBMIT, this::submitTransaction);
+        endpoint.rpc().registerWithCaller(CatalogProtocol.SUBMIT, (caller, request) -> {
+            // A restored node learns its origin by committing an empty transaction.
+            if (caller.isForeign() && !request.part().isEmptyTransaction()) {
+                throw new AustralisException(AustralisException.Code.UNAVAILABLE, Rpc.FOREIGN_CALLER_MESSAGE);
+            }
+            return submitTransaction(request);
+        });
         endpoint.rpc().register(CatalogProtocol.GET_LEADER_VERSION, this::getLeaderVersion);
         publisher.acceptWatches(endpoint.messenger());
     }

@@ -3,6 +3,7 @@ package org.australis.catalog.raft;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.TransactionPart;
 import org.australis.catalog.UnresolvedRestores;
+import org.australis.catalog.metadata.OriginEntry;
 import org.australis.catalog.metadata.RestoreEntry;
 import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.core.io.Environment;
@@ -32,13 +33,14 @@ final class VoterRestores {
         unresolvedRestores.resolveAll();
     }
 
-    /** Returns the transaction that puts the {@link RestoreEntry} and its hold. It is the same in each call. */
+    /** Returns the transaction that puts the {@link RestoreEntry}, its hold and a new origin. It is the same in each call. */
     TransactionPart getEntryTransaction() {
         if (entryTransaction == null) {
             Transaction transaction = Transaction.create();
             long time = environment.clock().wallNanos();
             transaction.put(RestoreEntry.KIND, RestoreEntry.NAME, new RestoreEntry(time));
             transaction.put(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME, new RestoreHoldEntry(time));
+            transaction.put(OriginEntry.KIND, OriginEntry.NAME, OriginEntry.createRandom(environment.random()));
             WireWriter writer = new WireWriter();
             transaction.write(writer);
             entryTransaction = new TransactionPart(environment.random().nextLong(), 0, 1, writer.toByteArray());

@@ -23,6 +23,7 @@ import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.security.BearerToken;
 import org.australis.protocol.security.Principal;
+import org.australis.protocol.security.Role;
 import org.australis.transport.Authenticator;
 import org.australis.transport.MemoryBudget;
 import org.jspecify.annotations.Nullable;
@@ -314,6 +315,7 @@ public final class SessionMessenger implements Messenger {
     void addAcceptedLink(Link link, Handshake handshake) {
         if (authenticator.isCatalogSuperseded()
                 || (!handshake.peerKind().isClient()
+                        && !isLocal(link.getPeerName())
                         && handshake.catalogOrigin() != authenticator.getCatalogOrigin())) {
             foreignLinks.add(link);
         }
@@ -398,9 +400,14 @@ public final class SessionMessenger implements Messenger {
         }
     }
 
-    /** Origins are compared only at the handshake. */
+    /** Closes the links whose handshake may now have another verdict. An origin alone does not affect clients. */
     private void closeLinks() {
-        listLinks().forEach(link -> link.close("this node has learned of a restored catalog"));
+        for (Link link : listLinks()) {
+            boolean isOtherNode = link.getPrincipal().role() == Role.NODE && !isLocal(link.getPeerName());
+            if (isOtherNode || isForeignLink(link) || authenticator.isCatalogSuperseded()) {
+                link.close("this node has learned of a restored catalog");
+            }
+        }
     }
 
     private void flushLinks() {
