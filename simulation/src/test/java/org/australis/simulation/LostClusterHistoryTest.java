@@ -97,7 +97,10 @@ class LostClusterHistoryTest {
         lostNode.restart();
         script.world.runFor(20 * SECOND);
 
-        assertThat(script.cluster.getEndpoint(lostNode.getName()).authenticator().isCatalogSuperseded())
+        assertThat(script.cluster
+                        .getEndpoint(lostNode.getName())
+                        .authenticator()
+                        .isCatalogSuperseded())
                 .isTrue();
     }
 
