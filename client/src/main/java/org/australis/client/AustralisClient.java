@@ -212,7 +212,8 @@ public final class AustralisClient implements AutoCloseable {
 
     /** Opens a source. Throws CONFLICT if another source has the spool directory of {@code options} open. */
     public Source openSource(String table, SourceOptions options) {
-        return openSource(describeTable(table).definition(), options);
+        return openSource(
+                loop.call(() -> admin.describeStreams(table, List.of())).definition(), options);
     }
 
     /** Like {@link #openSource(String, SourceOptions)}, but needs no reachable node. */

@@ -77,7 +77,12 @@ public final class AdminClient {
     }
 
     public CompletableFuture<TableDescription> describeTable(String table) {
-        return callIdempotent(AdminMethods.DESCRIBE_TABLE, new NameRequest(table));
+        return callIdempotent(AdminMethods.DESCRIBE_TABLE, new AdminMethods.TableRequest(table, null));
+    }
+
+    /** Like {@link #describeTable}, but the description of a large table has only those of its streams that are named. */
+    public CompletableFuture<TableDescription> describeStreams(String table, List<String> streams) {
+        return callIdempotent(AdminMethods.DESCRIBE_TABLE, new AdminMethods.TableRequest(table, streams));
     }
 
     public CompletableFuture<QueryDescription> describeQuery(String query) {

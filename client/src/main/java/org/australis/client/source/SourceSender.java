@@ -5,10 +5,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -57,6 +59,10 @@ public final class SourceSender {
     private final Map<String, String> regionsByStream = new HashMap<>();
     private final Long2ObjectMap<PendingSegment> pendingSegments = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Long, PendingSegment> unroutedSegments = new LinkedHashMap<>();
+
+    /** The streams of unrouted segments and recent offers that no description has had. The next call asks for them. */
+    private final Set<String> unknownStreams = new LinkedHashSet<>();
+
     private Map<String, List<String>> membersByRegion = Map.of();
     private SegmentExtent lastExtent = SegmentExtent.NONE;
     private int timeColumn;
@@ -67,6 +73,7 @@ public final class SourceSender {
     private long nextMemberRefreshNanos;
 
     private int pendingDescriptionCount;
+    private boolean hasUnrequestedStreams;
     private boolean closed;
 
     /** Creates a sender whose unacknowledged segments end with the process. */
@@ -154,7 +161,9 @@ public final class SourceSender {
     /** Like {@link #send}, but only for tentative output: no member logs the rows, and nothing is stored or resent. */
     public void offerSegment(List<String> streams, long from, long to, Batch rows) {
         String region = regionsByStream.get(streams.getFirst());
-        if (region != null && !closed) {
+        if (region == null) {
+            recordUnknownStreams(streams);
+        } else if (!closed) {
             openChannel(region)
                     .offerSegment(new SourceMessage.Segment(
                             0,
@@ -236,7 +245,15 @@ public final class SourceSender {
     private void routeSegment(PendingSegment segment) {
         if (!segment.future.isDone() && !tryRoute(segment)) {
             unroutedSegments.put(segment.id, segment);
+            hasUnrequestedStreams |= recordUnknownStreams(segment.streams);
         }
+    }
+
+    /** Returns whether one of {@code streams} has been added to {@link #unknownStreams}. */
+    private boolean recordUnknownStreams(List<String> streams) {
+        return unknownStreams.addAll(streams.stream()
+                .filter(stream -> !regionsByStream.containsKey(stream))
+                .toList());
     }
 
     private void removeSegment(PendingSegment segment, @Nullable AustralisException error) {
@@ -291,17 +308,22 @@ public final class SourceSender {
             nextMemberRefreshNanos = now + endpoint.timeouts().sessionTimeoutNanos();
         }
         if (pendingDescriptionCount < MAX_PENDING_DESCRIPTION_COUNT
-                && now >= (unroutedSegments.isEmpty() ? nextMemberRefreshNanos : nextDescribeNanos)) {
+                && ((hasUnrequestedStreams && !unknownStreams.isEmpty() && pendingDescriptionCount == 0)
+                        || now
+                                >= (unknownStreams.isEmpty() && unroutedSegments.isEmpty()
+                                        ? nextMemberRefreshNanos
+                                        : nextDescribeNanos))) {
             describeTable();
         }
     }
 
     private void describeTable() {
         pendingDescriptionCount++;
+        hasUnrequestedStreams = false;
         postponeDescription();
         long startNanos = endpoint.monotonicNanos();
         Futures.addCallbacks(
-                admin.describeTable(table),
+                admin.describeStreams(table, List.copyOf(unknownStreams)),
                 description -> {
                     description.streams().forEach(stream -> regionsByStream.put(stream.name(), stream.region()));
                     membersByRegion = description.membersByRegion();
@@ -346,6 +368,8 @@ public final class SourceSender {
                                         "table '" + table + "' has no stream '" + findUnknownStream(segment) + "'"));
             }
         }
+        unknownStreams.clear();
+        unroutedSegments.values().forEach(segment -> recordUnknownStreams(segment.streams));
     }
 
     private AustralisException createClosedError() {

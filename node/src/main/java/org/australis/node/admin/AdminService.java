@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -51,6 +52,9 @@ import org.australis.transport.rpc.Rpc;
  * first voter that is reachable and has a leader. So the planner is loaded on few nodes, and changes rarely conflict.
  */
 public final class AdminService {
+    /** Up to this many streams are all described, which saves a source the call for its first segment. */
+    private static final int MAX_UNFILTERED_STREAM_COUNT = 500;
+
     private static final RpcMethod<SqlRequest, SqlResponse> COORDINATE_SQL =
             new RpcMethod<>("coordinate_sql", SqlRequest.class, SqlResponse.class);
     private static final long COORDINATOR_HEDGE_NANOS = Timestamps.SECOND;
@@ -204,7 +208,7 @@ public final class AdminService {
                 }));
     }
 
-    private CompletableFuture<TableDescription> describeTable(Principal caller, NameRequest request) {
+    private CompletableFuture<TableDescription> describeTable(Principal caller, AdminMethods.TableRequest request) {
         String name = request.name().toLowerCase(Locale.ROOT);
         long requestNanos = endpoint.monotonicNanos();
         return CatalogLookup.readSnapshotWith(catalog, TableEntry.KIND, name).thenApply(snapshot -> {
@@ -214,9 +218,13 @@ public final class AdminService {
                     .filter(partition -> partition.id().table().equals(name))
                     .forEach(partition ->
                             membersByRegion.put(partition.id().region(), partition.listReceivers(snapshot)));
+            Set<String> names = request.streams() == null || table.streams().size() <= MAX_UNFILTERED_STREAM_COUNT
+                    ? null
+                    : Set.copyOf(request.streams());
             return new TableDescription(
                     table.definition(),
                     table.streams().stream()
+                            .filter(stream -> names == null || names.contains(stream.name()))
                             .map(stream -> new StreamDescription(
                                     stream.name(), stream.site(), stream.region(), stream.start()))
                             .toList(),

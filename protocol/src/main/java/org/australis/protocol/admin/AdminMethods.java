@@ -29,8 +29,8 @@ public final class AdminMethods {
     public static final RpcMethod<SqlRequest, SqlResponse> EXECUTE_SQL =
             new RpcMethod<>("execute_sql", SqlRequest.class, SqlResponse.class, Permission.READ);
     /** Answered from the node's copy of the catalog, so it works during a split. */
-    public static final RpcMethod<NameRequest, TableDescription> DESCRIBE_TABLE =
-            new RpcMethod<>("describe_table", NameRequest.class, TableDescription.class, Permission.INGEST);
+    public static final RpcMethod<TableRequest, TableDescription> DESCRIBE_TABLE =
+            new RpcMethod<>("describe_table", TableRequest.class, TableDescription.class, Permission.INGEST);
     /** Answered from the node's copy of the catalog, so it works during a split. */
     public static final RpcMethod<NameRequest, QueryDescription> DESCRIBE_QUERY =
             new RpcMethod<>("describe_query", NameRequest.class, QueryDescription.class, Permission.READ);
@@ -242,6 +242,9 @@ public final class AdminMethods {
             return callerSites.isEmpty() || callerSites.contains(stream.site());
         }
     }
+
+    /** The description has at least the streams that are named in {@code streams}, or all if that is null. */
+    public record TableRequest(String name, @Nullable List<String> streams) {}
 
     /** A stream. {@code site} is empty if it has none, and {@code start} is the time before which it has no rows. */
     public record StreamDescription(String name, String site, String region, long start) {}
