@@ -135,7 +135,7 @@ def test_full_alert_triggers_once_per_burst_through_a_split_a_kill_and_a_replace
             executor.submit(send_blocks, network, site, index * BLOCK_SECONDS / len(REGIONS_BY_SITE), hits, stop)
             for index, site in enumerate(REGIONS_BY_SITE)
         ]
-        command_options = ["--region", "r01", "--state", str(tmp_path / "command.state"), "--exec", trigger]
+        command_options = ["--region=r01", "--from=beginning", f"--state={tmp_path}/command.state", "--exec", trigger]
         subscribers = [
             Subscriber(network.build_command("subscribe", "full_alert", *command_options), command_file),
             Subscriber([sys.executable, "-c", PYTHON_SUBSCRIBER, network.directory, tmp_path / "state"], python_file),

@@ -116,6 +116,7 @@ def test_each_transient_triggers_once_through_a_split_and_restarts(
             "--withdraw-after=30s",
             "--state",
             tmp_path / "command.state",
+            "--from=beginning",
             "--exec",
             f"cat >> {shlex.quote(str(trigger_file))}",
         ),
@@ -194,7 +195,7 @@ def test_max_age_skips_only_stale_triggers(cluster: LocalCluster, client: Client
     writer.send_rows({"ts": pd.Timestamp.now("UTC") - pd.Timedelta(hours=hours), "hours": hours} for hours in (0, 2))
     writer.close_streams()
     command = f"tee -a {shlex.quote(str(tmp_path / 'triggers'))}"
-    output = cluster.run_command("subscribe", "aged_all", "--exec", command, "--max-age", "1h")
+    output = cluster.run_command("subscribe", "aged_all", "--from", "beginning", "--exec", command, "--max-age", "1h")
     assert [json.loads(line)["type"] for line in output.splitlines()] == ["new", "confirmed"] * 2
     assert [trigger["values"] for trigger in read_json_lines(tmp_path / "triggers")] == [{"hours": 0}]
 

@@ -1,17 +1,24 @@
 package org.australis.cli;
 
+import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.UUID;
+import org.australis.client.AustralisClient;
 import org.australis.client.lifecycle.AlertOptions;
+import org.australis.connectors.export.StableRecord;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code subscribe} for the alert lifecycle, as a mixin. */
 final class ChangeOptions {
+    private static final Duration FRONTIER_TIMEOUT = Duration.ofSeconds(30);
+
     @Option(names = "--changes", description = "Print each alert's lifecycle: new, updated, confirmed and withdrawn.")
     boolean changes;
 
@@ -55,11 +62,38 @@ final class ChangeOptions {
                 .resolve(UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)) + ".state");
     }
 
-    AlertOptions createAlertOptions(Path clusterDirectory, String query, long from, long until) {
+    /**
+     * Returns the first result time of a trigger. Without {@code from} and a stored position, that is the present end of the
+     * stable record, since a trigger must not act on old alerts.
+     */
+    static long resolveTriggerStart(
+            AustralisClient client, String query, @Nullable Long from, Path stateFile, PrintWriter errors) {
+        if (from != null || stateFile.toFile().length() > 0) {
+            return Objects.requireNonNullElse(from, Timestamps.BEGINNING);
+        }
+        long frontier = new StableRecord(client, query, FRONTIER_TIMEOUT)
+                .fetchFrontier(null)
+                .time();
+        if (frontier != Timestamps.BEGINNING) {
+            errors.println(query + ": starting at the record's frontier, " + Timestamps.format(frontier)
+                    + "; --from would include earlier alerts");
+        }
+        return frontier;
+    }
+
+    AlertOptions createAlertOptions(
+            AustralisClient client,
+            Path clusterDirectory,
+            String query,
+            @Nullable Long declaredFrom,
+            long until,
+            PrintWriter errors) {
         Path file = stateFile;
-        if (file == null && command != null) {
-            // Without a state file, a restart would run the command again for the whole record.
-            file = resolveStateFile(clusterDirectory, query, command);
+        long from = Objects.requireNonNullElse(declaredFrom, Timestamps.BEGINNING);
+        if (command != null) {
+            // Without a state file, a restart would skip or repeat alerts.
+            file = file != null ? file : resolveStateFile(clusterDirectory, query, command);
+            from = Math.min(until, resolveTriggerStart(client, query, declaredFrom, file, errors));
         }
         return new AlertOptions(from, until, timing.findWithdrawalDelayNanos(), timing.findIdRetentionNanos(), file);
     }

@@ -1,6 +1,7 @@
 package org.australis.cli;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,8 +116,20 @@ final class ExportCommand implements Callable<Integer> {
                                         ? stableRecord.readSpan(from, end, node, _ -> {})
                                         : exportAtomically(stableRecord, end, output));
             }
+            printExpressionErrors(client);
         }
         return 0;
+    }
+
+    /** The export is complete by now, so an unavailable status does not fail it. */
+    private void printExpressionErrors(AustralisClient client) {
+        PrintWriter errors = spec.commandLine().getErr();
+        try {
+            client.getStatus(query).queries().forEach(status -> StatusPrinter.printExpressionErrors(errors, status));
+        } catch (AustralisException exception) {
+            errors.println(
+                    "cannot tell whether expressions of query " + query + " have failed: " + exception.getMessage());
+        }
     }
 
     /** Returns the default of {@code --until}. Throws CONFLICT if a failure has truncated the record. */

@@ -94,8 +94,9 @@ final class IngestCommand implements Callable<Integer> {
     @Option(
             names = "--on-gap",
             paramLabel = "hold|abandon",
-            description = "Whether a span that no input is known to cover stays a hole or is abandoned. Default:"
-                    + " hold for live input, while files declare it empty.")
+            description =
+                    "Whether a span that no input is known to cover stays a hole or is abandoned. Default:"
+                            + " hold for live input, while files declare up to a minute empty, and are refused after a longer one.")
     ContinuityOptions.@Nullable GapPolicy gapPolicy;
 
     @Option(

@@ -55,8 +55,10 @@ final class PublishCommand implements Callable<Integer> {
             names = "--from",
             paramLabel = "TS",
             converter = TimestampConverter.class,
-            description = "The first result time of the first run. Default: the start of the retained record.")
-    long from = Timestamps.BEGINNING;
+            description =
+                    "The first result time of the first run, or beginning. Default: the start of the retained record or, for a webhook, its frontier.")
+    @Nullable
+    Long from;
 
     @Option(
             names = "--transactional-id",
@@ -88,6 +90,11 @@ final class PublishCommand implements Callable<Integer> {
     Path headersFile;
 
     @Option(
+            names = "--allow-plain-http",
+            description = "Send --webhook-headers and the URL's query unencrypted to another machine.")
+    boolean allowsPlainHttp;
+
+    @Option(
             names = "--state",
             paramLabel = "FILE",
             description =
@@ -109,7 +116,7 @@ final class PublishCommand implements Callable<Integer> {
                                     .map(OptionSpec::longestName)));
             publishToWebhook(webhookUrl);
         } else if (kafka.topic != null) {
-            rejectOptions("--topic", Stream.of("--webhook-headers", "--state"));
+            rejectOptions("--topic", Stream.of("--webhook-headers", "--allow-plain-http", "--state"));
             publishToTopic(kafka.topic);
         } else {
             throw new ParameterException(spec.commandLine(), "--webhook or --topic is required");
@@ -127,15 +134,16 @@ final class PublishCommand implements Callable<Integer> {
 
     private void publishToWebhook(String url) throws IOException, InterruptedException {
         PrintWriter errors = spec.commandLine().getErr();
-        AlertOptions options = new AlertOptions(
-                from,
-                Timestamps.END,
-                timing.findWithdrawalDelayNanos(),
-                timing.findIdRetentionNanos(),
-                stateFile != null ? stateFile : ChangeOptions.resolveStateFile(cluster.path, query, url));
+        Path file = stateFile != null ? stateFile : ChangeOptions.resolveStateFile(cluster.path, query, url);
         List<String> headerLines = headersFile == null ? List.of() : Files.readAllLines(headersFile);
-        try (Webhook webhook = new Webhook(url, headerLines, errors::println);
+        try (Webhook webhook = new Webhook(url, headerLines, allowsPlainHttp, errors::println);
                 AustralisClient client = cluster.connect("client")) {
+            AlertOptions options = new AlertOptions(
+                    ChangeOptions.resolveTriggerStart(client, query, from, file, errors),
+                    Timestamps.END,
+                    timing.findWithdrawalDelayNanos(),
+                    timing.findIdRetentionNanos(),
+                    file);
             new WebhookPublisher(client, webhook, errors::println)
                     .publishChanges(query, options, description -> timing.reportUnboundedDelay(description, errors));
         }

@@ -73,10 +73,15 @@ final class StatusPrinter {
                         .flatMap(query -> query.fragments().stream())
                         .map(StatusPrinter::formatFragment)
                         .toList());
-        status.queries().stream()
-                .filter(query -> query.scanErrorCount() > 0)
-                .forEach(query -> output.println(query.scanErrorCount() + " expression errors in the scans of "
-                        + query.name() + " yielded NULL"));
+    }
+
+    /** Prints nothing if no expression of {@code query} has failed. */
+    static void printExpressionErrors(PrintWriter output, QueryStatus query) {
+        if (query.countExpressionErrors() > 0) {
+            output.println("Query " + query.name() + " has had " + query.countExpressionErrors()
+                    + " expression errors that yielded NULL"
+                    + (query.scanErrorCount() == 0 ? "" : ", " + query.scanErrorCount() + " of them in its scans"));
+        }
     }
 
     /** Says what is missing and why, on one line. */
@@ -125,6 +130,7 @@ final class StatusPrinter {
         queries.stream()
                 .filter(query -> !query.planProblem().isEmpty())
                 .forEach(query -> output.println("Query " + query.name() + " is outdated: " + query.planProblem()));
+        queries.forEach(query -> printExpressionErrors(output, query));
     }
 
     private static List<String> formatNode(NodeStatus node) {

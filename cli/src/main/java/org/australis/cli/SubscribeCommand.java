@@ -18,6 +18,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.australis.protocol.feed.FeedState;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -42,8 +43,10 @@ final class SubscribeCommand implements Callable<Integer> {
             names = "--from",
             paramLabel = "TS",
             converter = TimestampConverter.class,
-            description = "The first result time. Default: the start of the retained record.")
-    long from = Timestamps.BEGINNING;
+            description =
+                    "The first result time, or beginning. Default: the start of the retained record or, with --exec, its frontier.")
+    @Nullable
+    Long from;
 
     @Option(
             names = "--until",
@@ -75,7 +78,7 @@ final class SubscribeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (from >= until) {
+        if (Objects.requireNonNullElse(from, Timestamps.BEGINNING) >= until) {
             throw new ParameterException(spec.commandLine(), "--until must be after --from");
         }
         if (changeOptions.isEnabled() && stableOnly) {
@@ -99,7 +102,10 @@ final class SubscribeCommand implements Callable<Integer> {
     }
 
     private void printEvents(AustralisClient client, PrintWriter output) throws IOException {
-        try (Subscriber subscriber = client.subscribe(query, new RecordCursor(RecordCursor.ANY_QUERY, from, until))) {
+        try (Subscriber subscriber = client.subscribe(
+                query,
+                new RecordCursor(
+                        RecordCursor.ANY_QUERY, Objects.requireNonNullElse(from, Timestamps.BEGINNING), until))) {
             EventPrinter printer = format == Format.CSV
                     ? new CsvEventPrinter(output, subscriber::getQuery, stableOnly)
                     : createJsonPrinter(output, subscriber::getQuery);
@@ -115,7 +121,8 @@ final class SubscribeCommand implements Callable<Integer> {
     }
 
     private void printChanges(AustralisClient client, PrintWriter output) throws IOException {
-        AlertOptions options = changeOptions.createAlertOptions(cluster.path, query, from, until);
+        AlertOptions options = changeOptions.createAlertOptions(
+                client, cluster.path, query, from, until, spec.commandLine().getErr());
         TriggerRunner triggers = changeOptions.command == null
                 ? null
                 : new TriggerRunner(

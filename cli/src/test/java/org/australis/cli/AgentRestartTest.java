@@ -9,7 +9,9 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import org.australis.core.time.Timestamps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,11 +127,37 @@ class AgentRestartTest extends SingleNodeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N3161", withExceptions = AssertionError.class)
     void anotherInputDoesNotSendTheRowsOfAnInterruptedComparison() throws Exception {
         interruptComparison("superseded");
-        runCommand("ingest", "superseded", writeFile("9,1,90"), "--close").assertSuccess();
+        Path file = writeFile("9,1,90");
+        runCommand("ingest", "superseded", file, "--close").assertFailure("before its repeated rows were compared");
+        runCommand("ingest", "superseded", file, "--close", "--on-overlap=repeat")
+                .assertSuccess();
+        assertThat(directory.resolve("spool/superseded.rejected.jsonl"))
+                .content()
+                .containsPattern("\"n\": ?50");
         assertThat(readRecord("superseded")).isEqualTo("1,11,10 1,11,30 1,11,90");
+    }
+
+    /** The repeated segment is spooled during an outage, so the first run gets no answer. */
+    @Test
+    void theNextRunWaitsForTheAnswerToASpooledComparison() throws Exception {
+        createTable("unanswered", 1);
+        runCommand("ingest", "unanswered", writeFile("1,1,10", "3,1,30")).assertSuccess();
+        Path file = writeFile("1,1,11", "3,1,30");
+        NodeOutage outage = new NodeOutage();
+        try (CommandProcess agent = startCommand("ingest", "unanswered", file, "--follow", "--marker=#end")) {
+            agent.waitForOutput("rows read 2");
+            outage.stopNode();
+            appendText(file, "#end " + formatTime(4) + "\n");
+            agent.waitForOutput("sent 2");
+        } finally {
+            outage.startNode();
+        }
+        appendText(file, formatTime(5) + ",1,50\n#end " + formatTime(8) + "\n");
+        runCommand("ingest", "unanswered", file, "--follow", "--marker=#end").assertFailure("already committed");
+        assertThat(listStatuses("unanswered").getFirst().findLastBoundary())
+                .isLessThan(Timestamps.fromInstant(Instant.parse(formatTime(4))));
     }
 
     /** Each of two killed runs holds a part of the repeated block. */

@@ -94,7 +94,7 @@ class ClientCommandsTest {
         Path log = path.resolve("triggers.jsonl");
         String command = "cat >> '" + log + "'";
 
-        runCommand("subscribe", "q", "--exec", command, "--until", "2027-01-01T00:00:02Z")
+        runCommand("subscribe", "q", "--from=beginning", "--exec", command, "--until", "2027-01-01T00:00:02Z")
                 .assertSuccess();
         CommandResult resumed = runCommand("subscribe", "q", "--exec", command, "--format", "csv")
                 .assertSuccess();
@@ -109,7 +109,8 @@ class ClientCommandsTest {
 
     @Test
     void aFailedCommandIsReportedAndNotRetried() {
-        runCommand("subscribe", "q", "--exec", "exit 7").assertFailure("exited with 7", "failed for 3 of the alerts");
+        runCommand("subscribe", "q", "--from=beginning", "--exec", "exit 7")
+                .assertFailure("exited with 7", "failed for 3 of the alerts");
         runCommand("subscribe", "q", "--exec", "exit 7").assertSuccess();
     }
 

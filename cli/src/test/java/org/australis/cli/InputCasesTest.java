@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the scripts of src/test/resources/input-cases, each on the input file of the same name. */
 class InputCasesTest {
@@ -92,6 +93,31 @@ class InputCasesTest {
                         .assertSuccess()
                         .output())
                 .isEqualTo("ra,decl\n0.5,-1.5\n,\n2.5,-1.5\n");
+    }
+
+    @Test
+    void aParquetFieldIsNullWhereItsMaskIsTrue() throws Exception {
+        Path file = directory.resolve("hits.parquet");
+        DuckDb.executeSql(
+                "COPY (SELECT DATE '2027-01-01' + CAST(i AS INT) AS ts, i = 1 AS \"dm.mask\", i + 0.5 AS dm FROM range(3) r(i)) TO '"
+                        + file + "'");
+        Path script = writeScript(
+                "CREATE TABLE hits (ts TIMESTAMP(6), dm DOUBLE); CREATE QUERY q AS SELECT dm, 1 AS n FROM hits");
+        assertThat(CommandResult.runCommand("run", "-f", script, "--input", "hits=" + file)
+                        .assertSuccess()
+                        .output())
+                .isEqualTo("dm,n\n0.5,1\n,1\n2.5,1\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CAST(310000000000000001 AS DOUBLE)", "CAST(16777217 AS FLOAT)"})
+    void aParquetFloatThatMayBeRoundedIsNoId(String value) throws Exception {
+        Path file = directory.resolve("hits.parquet");
+        DuckDb.executeSql("COPY (SELECT DATE '2027-01-01' AS ts, " + value + " AS id) TO '" + file + "'");
+        Path script =
+                writeScript("CREATE TABLE hits (ts TIMESTAMP(6), id BIGINT); CREATE QUERY q AS SELECT id FROM hits");
+        CommandResult.runCommand("run", "-f", script, "--input", "hits=" + file)
+                .assertFailure("'id'", "may have lost digits");
     }
 
     @Test

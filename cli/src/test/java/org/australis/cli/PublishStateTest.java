@@ -74,6 +74,37 @@ class PublishStateTest extends SingleNodeFixture {
 
     @Test
     @Order(1)
+    void aLostStateTopicRepeatsNoRow() throws Exception {
+        createTable("forgotten", 1);
+        broker.createTopic(new NewTopic("forgotten", Map.of(0, List.of(1))));
+        runWithInput(formatRows("1,1,1", "3,1,3"), "ingest", "forgotten", "--close")
+                .assertSuccess();
+        runCommand("publish", "forgotten_rows", "--topic=forgotten", config).assertSuccess();
+        // An absent state topic of another name is equal to a deleted one, and a new id to an expired one.
+        String lostTopic = "--state-topic=forgotten.lost";
+        for (int attempt = 0; attempt < 2; attempt++) {
+            runCommand("publish", "forgotten_rows", "--topic=forgotten", lostTopic, config, "--from=beginning")
+                    .assertFailure("has no position", "has been used");
+        }
+        String newId = "--transactional-id=forgotten.new";
+        runCommand("publish", "forgotten_rows", "--topic=forgotten", lostTopic, newId, config)
+                .assertFailure("may have been lost");
+        assertThat(runCommand(
+                                "publish",
+                                "forgotten_rows",
+                                "--topic=forgotten",
+                                lostTopic,
+                                newId,
+                                config,
+                                "--from",
+                                formatTime(2))
+                        .assertSuccess()
+                        .errors())
+                .contains("published 1 records");
+    }
+
+    @Test
+    @Order(1)
     void stateOfVersion4Continues() throws Exception {
         createTable("upgraded", 1);
         broker.createTopic(new NewTopic("upgraded", Map.of(0, List.of(1))));

@@ -18,7 +18,7 @@ class StoppedSubscriberTest extends SingleNodeFixture {
         createAlerts("interrupted");
         Path log = directory.resolve("interrupted.log");
 
-        runCommand("subscribe", "interrupted_rows", "--exec", "kill -INT $$; cat >> '" + log + "'")
+        runCommand("subscribe", "interrupted_rows", "--from=beginning", "--exec", "kill -INT $$; cat >> '" + log + "'")
                 .assertSuccess();
 
         assertThat(Files.readAllLines(log)).hasSize(3);
@@ -31,7 +31,7 @@ class StoppedSubscriberTest extends SingleNodeFixture {
         String state = "--state=" + directory.resolve("unstarted.state");
 
         // No process can have a NUL character in an argument.
-        assertThat(runCommand("subscribe", "unstarted_rows", state, "--exec", "true\0")
+        assertThat(runCommand("subscribe", "unstarted_rows", state, "--from=beginning", "--exec", "true\0")
                         .errors())
                 .isNotEmpty();
         runCommand("subscribe", "unstarted_rows", state, "--exec", "cat >> '" + log + "'")

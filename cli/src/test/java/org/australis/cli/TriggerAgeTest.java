@@ -30,6 +30,7 @@ class TriggerAgeTest extends SingleNodeFixture {
                 "--state",
                 directory.resolve("aged.state"),
                 "--max-age=6s",
+                "--from=beginning",
                 "--exec",
                 "echo >> " + startLog + "; sleep 7");
 

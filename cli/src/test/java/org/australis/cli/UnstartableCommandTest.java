@@ -58,6 +58,7 @@ class UnstartableCommandTest extends SingleNodeFixture {
                             "syntax_rows",
                             "--state",
                             directory.resolve(index + ".state"),
+                            "--from=beginning",
                             "--exec",
                             commands[index])
                     .assertSuccess();
@@ -79,7 +80,7 @@ class UnstartableCommandTest extends SingleNodeFixture {
         Path script =
                 Files.writeString(directory.resolve(table + " trigger.sh"), "#!" + interpreter + "\ncat >> \"$1\"\n");
         Files.setPosixFilePermissions(script, PosixFilePermissions.fromString(permissions));
-        return runCommand("subscribe", table + "_rows", "--exec", "'" + script + "' '" + log + "'");
+        return runCommand("subscribe", table + "_rows", "--from=beginning", "--exec", "'" + script + "' '" + log + "'");
     }
 
     private static void createAlerts(String table) {

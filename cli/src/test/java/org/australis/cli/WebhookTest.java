@@ -41,7 +41,9 @@ class WebhookTest extends SingleNodeFixture {
         runCommand("ingest", "hooked", writeFile("1,1,10", "1,1,10", "2,1,20"), "--close")
                 .assertSuccess();
         Path headers = Files.writeString(directory.resolve("headers"), "Authorization: Bearer secret\n\n");
-        Object[] command = {"publish", "hooked_rows", "--webhook", getUrl(), "--webhook-headers", headers};
+        Object[] command = {
+            "publish", "hooked_rows", "--webhook", getUrl(), "--webhook-headers", headers, "--from=beginning"
+        };
         acceptedRequestLimit = 2;
 
         try (CommandProcess first = startCommand(command)) {
@@ -77,7 +79,7 @@ class WebhookTest extends SingleNodeFixture {
         createTable("leased", 1);
         runCommand("ingest", "leased", writeFile("1,1,10"), "--until", formatTime(2))
                 .assertSuccess();
-        Object[] command = {"publish", "leased_rows", "--webhook", getUrl()};
+        Object[] command = {"publish", "leased_rows", "--webhook", getUrl(), "--from=beginning"};
         acceptedRequestLimit = 0;
 
         try (CommandProcess first = startCommand(command)) {
@@ -91,6 +93,21 @@ class WebhookTest extends SingleNodeFixture {
                 first.sendSignal("KILL");
             }
         }
+    }
+
+    @Test
+    void newTriggersIgnoreTheAlertsOfTheRecord() throws IOException {
+        createTable("aged", 1);
+        runCommand("ingest", "aged", writeFile("1,1,10"), "--close").assertSuccess();
+        assertThat(readRecord("aged")).isEqualTo("1,11,10");
+        Path log = directory.resolve("aged.log");
+        assertThat(runCommand("subscribe", "aged_rows", "--exec", "cat >> '" + log + "'")
+                        .assertSuccess()
+                        .errors())
+                .contains("starting at the record's frontier");
+        runCommand("publish", "aged_rows", "--webhook", getUrl()).assertSuccess();
+        assertThat(log).doesNotExist();
+        assertThat(requests).isEmpty();
     }
 
     @Test

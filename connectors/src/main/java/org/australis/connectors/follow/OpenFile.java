@@ -36,7 +36,7 @@ public final class OpenFile implements Closeable {
     /** A {@link FileChannel} would be closed by the interruption of a reader, which the file outlives. */
     private final RandomAccessFile content;
 
-    public final long inode;
+    public final FileIdentity identity;
     private final Path path;
 
     /** Null unless the agent watches for truncations of this file. */
@@ -57,9 +57,9 @@ public final class OpenFile implements Closeable {
     /** The number of bytes that were seen before a possible truncation. Only a row among them rules it out. */
     private long unverifiedLength = NO_LENGTH;
 
-    private OpenFile(RandomAccessFile content, long inode, Path path) {
+    private OpenFile(RandomAccessFile content, FileIdentity identity, Path path) {
         this.content = content;
-        this.inode = inode;
+        this.identity = identity;
         this.path = path;
     }
 
@@ -223,15 +223,15 @@ public final class OpenFile implements Closeable {
 
     /** Returns null if {@code path} has no file, or changes meanwhile. */
     public static @Nullable OpenFile tryOpen(Path path) throws IOException {
-        long inode = readInode(path);
+        FileIdentity identity = FileIdentity.readIdentity(path);
         try {
             if (!Files.readAttributes(path, BasicFileAttributes.class).isRegularFile()) {
                 throw new IOException(
                         path + " is not a regular file; a named pipe must exist before the command starts");
             }
             RandomAccessFile content = new RandomAccessFile(path.toFile(), "r");
-            if (inode >= 0 && inode == readInode(path)) {
-                return new OpenFile(content, inode, path);
+            if (identity != null && identity.equals(FileIdentity.readIdentity(path))) {
+                return new OpenFile(content, identity, path);
             }
             content.close();
             return null;
@@ -256,21 +256,13 @@ public final class OpenFile implements Closeable {
         return target;
     }
 
-    /** Returns -1 if {@code path} has no file. */
-    public static long readInode(Path path, LinkOption... options) throws IOException {
-        try {
-            return (long) Files.getAttribute(path, "unix:ino", options);
-        } catch (NoSuchFileException _) {
-            return -1;
-        }
-    }
-
     /** Returns the file of {@code position} if the directory of {@code path} has it under any name, or else null. */
     public static @Nullable OpenFile findRenamed(Path path, TextPosition position) throws IOException {
         Path directory = resolveLinks(path).resolveSibling(".");
         for (String name : Objects.requireNonNullElse(directory.toFile().list(), new String[0])) {
             Path entry = directory.resolve(name);
-            boolean hasInode = position.fingerprint().startsWith(readInode(entry, LinkOption.NOFOLLOW_LINKS) + " ");
+            FileIdentity identity = FileIdentity.readIdentity(entry, LinkOption.NOFOLLOW_LINKS);
+            boolean hasInode = identity != null && position.fingerprint().startsWith(identity.inode() + " ");
             OpenFile file = hasInode && Files.isRegularFile(entry) ? tryOpen(entry) : null;
             if (file != null && file.tryResumeAt(position)) {
                 return file;
@@ -287,7 +279,7 @@ public final class OpenFile implements Closeable {
             return true;
         }
         Matcher start = START_FINGERPRINT.matcher(position.fingerprint());
-        if (!position.fingerprint().startsWith(inode + " ") || !start.matches()) {
+        if (!position.fingerprint().startsWith(identity.inode() + " ") || !start.matches()) {
             return false;
         }
         long length = Long.parseLong(start.group("length"));
@@ -300,11 +292,11 @@ public final class OpenFile implements Closeable {
      */
     public String computeFingerprint(long offset) throws IOException {
         if (offset > 0) {
-            return inode + " " + computeChecksum(offset);
+            return identity.inode() + " " + computeChecksum(offset);
         }
         long time = path.toFile().lastModified();
         long size = readSize();
-        return inode + " " + size + TIME_SEPARATOR + time + " " + computeChecksum(size);
+        return identity.inode() + " " + size + TIME_SEPARATOR + time + " " + computeChecksum(size);
     }
 
     /** Covers the first and the last {@link #SAMPLE_BYTES} bytes before {@code offset}. */

@@ -42,6 +42,9 @@ public final class DisorderFilter {
                 new State(Timestamps.END, Timestamps.BEGINNING, Timestamps.BEGINNING, Timestamps.END, List.of());
     }
 
+    /** How far a row may be ahead of both the clock and the earlier rows, and still advance the boundary by itself. */
+    private static final long CLOCK_TOLERANCE_NANOS = Timestamps.SECOND;
+
     private final String timeColumn;
     private final long maxDisorderNanos;
     /** How far an unread row may be after the row that follows it. */
@@ -228,6 +231,18 @@ public final class DisorderFilter {
         return arrivalTime != Timestamps.BEGINNING && time >= chunkFilter.computeTimeLimit(arrivalTime);
     }
 
+    /** One such row would make the rows of the present late, and have their span committed as empty. A table with an unlimited skew has no relation to the clock. */
+    private boolean isAheadOfClock(RowChunk chunk, int row, LongUnaryOperator arrivalTimes) {
+        long time = chunk.getTime(row) - CLOCK_TOLERANCE_NANOS;
+        if (time <= progress.getLatestTime()
+                || maxDisorderNanos == Timestamps.END
+                || chunkFilter.computeTimeLimit(time) == Timestamps.END) {
+            return false;
+        }
+        long arrivalTime = arrivalTimes.applyAsLong(chunk.getLineNumber(row));
+        return arrivalTime != Timestamps.BEGINNING && time > arrivalTime;
+    }
+
     /**
      * Returns the accepted rows of a chunk, and passes on its bad and late rows in line order.
      *
@@ -261,7 +276,11 @@ public final class DisorderFilter {
                 }
                 losses.addRow(time, getBoundary());
                 boolean isSuspect = isSuspect(chunk, row, arrivalTimes);
-                progress.addRow(time, isSuspect);
+                if (!isSuspect && isAheadOfClock(chunk, row, arrivalTimes)) {
+                    progress.addRowAheadOfClock(time, Math.max(maxDisorderNanos, CLOCK_TOLERANCE_NANOS));
+                } else {
+                    progress.addRow(time, isSuspect);
+                }
                 if (!isSuspect) {
                     acceptSuspectMarker(time);
                     suspectMarker = null;

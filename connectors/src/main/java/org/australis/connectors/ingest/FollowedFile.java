@@ -159,7 +159,7 @@ final class FollowedFile implements LiveInput, GrowingFileStream.Successors, Clo
     public void selectNextFile(TextPosition end) throws IOException {
         OpenFile file = watcher.removeCurrentFile();
         replacePreviousFile(file, end);
-        if (file.inode == watcher.getCurrentFile().inode) {
+        if (file.identity.equals(watcher.getCurrentFile().identity)) {
             replacePreviousFile(null, TextPosition.START);
         }
     }

@@ -4,9 +4,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -20,8 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that wait for a boundary: those of this run's input, and those that earlier inputs have left in their spools. */
 final class HeldRows {
-    /** The rows of one input. {@code overlap} relates them to those of the earlier inputs, or is null if unknown. */
-    private record Layer(RowSorter sorter, @Nullable Overlap overlap, boolean isReplaceable, boolean hasMarkers) {}
+    /** The rows of one input. {@code overlap} relates them to those of the earlier inputs, or is null if unknown. An input {@code isUnverified} if it has repeated committed rows that no run has compared. */
+    private record Layer(
+            RowSorter sorter,
+            @Nullable Overlap overlap,
+            boolean isReplaceable,
+            boolean isUnverified,
+            boolean hasMarkers) {}
 
     /** The rows of this run's input, including those of its earlier runs. */
     final RowSorter ownRows = new RowSorter(RowSorter.MAX_BYTES);
@@ -29,6 +36,7 @@ final class HeldRows {
     /** By input id, and so oldest first. The spools of earlier releases have no row in common, and share the empty id. */
     private final NavigableMap<String, Layer> earlierLayers = new TreeMap<>();
 
+    private final Set<String> unverifiedInputIds = new HashSet<>();
     private final Continuity continuity;
     private final Consumer<Batch> replacedRows;
     private long resumeBoundary = Timestamps.END;
@@ -40,19 +48,30 @@ final class HeldRows {
     }
 
     /** Adds the rows from {@code boundary} on of the spool of an ended run. Call it for the older spools first. */
-    void addRecoveredRows(RunDirectory.InputState input, @Nullable Overlap overlap, Batch rows, long boundary) {
+    void addRecoveredRows(
+            RunDirectory.InputState input,
+            @Nullable Overlap overlap,
+            Batch rows,
+            long boundary,
+            boolean hasUncomparedRows) {
         resumeBoundary = Math.min(resumeBoundary, boundary);
         String inputId = Objects.requireNonNullElse(input.inputId(), "");
         if (inputId.equals(continuity.getInputId())) {
             ownRows.addRows(rows);
             return;
         }
+        if (hasUncomparedRows) {
+            unverifiedInputIds.add(inputId);
+        }
         Layer earlier = earlierLayers.get(inputId);
         RowSorter sorter = earlier == null ? new RowSorter(RowSorter.MAX_BYTES) : earlier.sorter();
         sorter.addRows(rows);
         if (sorter.getAddedRowCount() > 0) {
             boolean isReplaceable = input.validity() == RunDirectory.Validity.REPLACEABLE;
-            earlierLayers.put(inputId, new Layer(sorter, overlap, isReplaceable, input.hasMarkers()));
+            earlierLayers.put(
+                    inputId,
+                    new Layer(
+                            sorter, overlap, isReplaceable, unverifiedInputIds.contains(inputId), input.hasMarkers()));
         }
     }
 
@@ -111,7 +130,7 @@ final class HeldRows {
     /** Equal rows have equal times, so each release is merged by itself, and a crash leaves no state to restore. */
     private Batch mergeLayers(List<Batch> batches) {
         List<Layer> layers = new ArrayList<>(earlierLayers.values());
-        layers.add(new Layer(ownRows, findOwnOverlap(), false, false));
+        layers.add(new Layer(ownRows, findOwnOverlap(), false, false, false));
         for (int later = 1; later < layers.size(); later++) {
             Overlap overlap = layers.get(later).overlap();
             Long2IntOpenHashMap countsByHash = new Long2IntOpenHashMap();
@@ -128,7 +147,24 @@ final class HeldRows {
                 batches.set(earlier, otherRows);
             }
         }
+        for (int layer = 0; layer < layers.size(); layer++) {
+            if (layers.get(layer).isUnverified() && !batches.get(layer).isEmpty()) {
+                batches.set(layer, resolveUnverifiedRows(batches.get(layer)));
+            }
+        }
         return Batch.concatenate(batches);
+    }
+
+    /** Their input may contradict the record, and another input cannot complete its comparison, so only the user can accept them. */
+    private Batch resolveUnverifiedRows(Batch rows) {
+        return switch (continuity.getOverlap()) {
+            case null -> throw AmbiguousOverlapException.forUnverifiedRows(rows.times()[0]);
+            case CONTINUE -> rows;
+            case REPEAT -> {
+                replacedRows.accept(rows);
+                yield Batch.EMPTY;
+            }
+        };
     }
 
     /** Input without a new row, such as a backfill, neither repeats nor corrects held rows. */

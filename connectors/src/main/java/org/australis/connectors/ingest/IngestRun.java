@@ -3,10 +3,13 @@ package org.australis.connectors.ingest;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +37,7 @@ final class IngestRun implements AutoCloseable {
     private static final long OUTCOME_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
     private static final long ADMISSION_TIMEOUT_NANOS = Timestamps.SECOND;
     private static final long SEGMENT_BYTES = 512 << 10;
+    private static final long MAX_UNDECLARED_GAP_NANOS = 60 * Timestamps.SECOND;
 
     private final IngestContext context;
     private final IngestOptions options;
@@ -318,7 +322,15 @@ final class IngestRun implements AutoCloseable {
     /** Returns the time before which the ended input is complete. An empty file also ends the input that an earlier run has left. */
     private long endInput(RowFeed feed) throws InterruptedException {
         spool.syncCursor();
+        if (!feed.keepsIncompleteBlock() && options.finalBoundary() == Timestamps.BEGINNING) {
+            progress.storeRejectedRows(
+                    heldRows.ownRows.removeRowsFrom(feed.findFaultyRowsStart()),
+                    "rows are ahead of the clock and of the rows after them, and would commit the span before them as empty");
+        }
         long endTime = Math.max(feed.getBoundary(), heldRows.ownRows.getRowsEnd());
+        if (options.mode() == Mode.FILES) {
+            cutter.requireSendableRows(heldRows.ownRows, context.target());
+        }
         if (options.mode() == Mode.FILES) {
             acquirer.acquireStreams(fileStreams, Math.max(endTime, options.finalBoundary()));
         } else if (options.mode() != Mode.FOLLOWED_FILE) {
@@ -336,25 +348,34 @@ final class IngestRun implements AutoCloseable {
         if (!continuity.declaresGapsEmpty()) {
             return endTime;
         }
-        reportDeclaredSpans();
         return endTime == Timestamps.BEGINNING && !heldRows.hasIncompleteBlock()
                 ? heldRows.getRecoveredRowsEnd()
                 : endTime;
     }
 
-    private void reportDeclaredSpans() {
-        long inputStart =
-                Math.min(continuity.getEarliestRowTime(), options.continuity().completeFrom());
-        cutter.listCursors().stream()
+    /** Reports the spans between the streams' boundaries and the start of files, which become empty for good. Throws for a long one, since a file may have been skipped. */
+    private void declareSpansBeforeInput(RowFeed feed) {
+        long inputStart = Math.min(
+                Math.min(continuity.getEarliestRowTime(), options.continuity().completeFrom()),
+                feed.getStartBoundary());
+        Map<Long, List<StreamCursor>> cursorsByStart = cutter.listCursors().stream()
                 .filter(cursor -> inputStart != Timestamps.END
                         && !cursor.resumePoint.isUnused()
                         && cursor.resumePoint.sentEnd() < inputStart)
                 .collect(Collectors.groupingBy(
-                        cursor -> cursor.resumePoint.sentEnd(), TreeMap::new, Collectors.toList()))
-                .forEach((from, cursors) -> context.messages()
-                        .accept("declaring that "
-                                + new Hole(cursors.getFirst().stream.name(), cursors.size(), new Span(from, inputStart))
-                                + " has no further rows; --on-gap hold would leave it open"));
+                        cursor -> cursor.resumePoint.sentEnd(), TreeMap::new, Collectors.toList()));
+        cursorsByStart.forEach((from, cursors) -> {
+            Hole hole = new Hole(cursors.getFirst().stream.name(), cursors.size(), new Span(from, inputStart));
+            if (inputStart > Timestamps.add(from, MAX_UNDECLARED_GAP_NANOS)
+                    && !options.continuity().isCompleteFromBoundary()) {
+                throw new AustralisException(
+                        AustralisException.Code.NOT_FOUND,
+                        "no input has covered " + hole
+                                + ", which could never get rows once this input is committed. Ingest its files first. If it has no rows, pass --from boundary; to leave it open, pass --on-gap hold");
+            }
+            context.messages()
+                    .accept("declaring that " + hole + " has no further rows; --on-gap hold would leave it open");
+        });
     }
 
     private void leaveSpool() {
@@ -432,8 +453,8 @@ final class IngestRun implements AutoCloseable {
     }
 
     /** Live input that waits for a primary is read on and offered, until its held rows take a quarter of their memory. */
-    private void waitForAdmissions(RowFeed feed, SegmentCutter.Step step, long stepEnd) throws InterruptedException {
-        CompletableFuture<Void> admissions = spool.source.collectAdmissions();
+    private void offerRowsUntil(CompletableFuture<Void> admissions, RowFeed feed, SegmentCutter.Step step, long stepEnd)
+            throws InterruptedException {
         boolean isLive = !options.mode().isFinite() && !recoversCapture && Double.isInfinite(options.speed());
         if (isLive
                 && !admissions
@@ -450,11 +471,32 @@ final class IngestRun implements AutoCloseable {
             }
             recoveredRowsEnd = Math.max(recoveredRowsEnd, heldRows.getRecoveredRowsEnd());
         }
+    }
+
+    private void waitForAdmissions(RowFeed feed, SegmentCutter.Step step, long stepEnd) throws InterruptedException {
+        offerRowsUntil(spool.source.collectAdmissions(), feed, step, stepEnd);
         spool.source.waitForAdmissions();
+    }
+
+    private void waitForRecoveredComparisons(RowFeed feed, SegmentCutter.Step step, long stepEnd)
+            throws InterruptedException {
+        offerRowsUntil(recovery.getComparisons(), feed, step, stepEnd);
+        try {
+            recovery.getComparisons().get();
+        } catch (ExecutionException _) {
+            // It throws the refusal, with advice.
+            progress.waitForAcknowledgements();
+        }
     }
 
     private void sendRowsBefore(long boundary, RowFeed feed) throws InterruptedException {
         progress.requireNoFailure();
+        if (options.mode().isFinite()
+                && continuity.declaresGapsEmpty()
+                && sentBoundary == Timestamps.BEGINNING
+                && boundary > sentBoundary) {
+            declareSpansBeforeInput(feed);
+        }
         while (sentBoundary < boundary) {
             progress.retryWrite(feed::storeReadPosition);
             long limit = Math.min(boundary, continuity.findLossEdgeAfter(sentBoundary));
@@ -462,6 +504,9 @@ final class IngestRun implements AutoCloseable {
             SegmentCutter.Step step = cutter.cutStep(release.rows(), release.to());
             if (spool.holdRows(Batch.EMPTY, feed)) {
                 spool.syncCursor();
+            }
+            if (recovery.getComparisons().state() != Future.State.SUCCESS) {
+                waitForRecoveredComparisons(feed, step, release.to());
             }
             sender.storeOmissions(step);
             if (sentBoundary == Timestamps.BEGINNING && isFirstInput()) {

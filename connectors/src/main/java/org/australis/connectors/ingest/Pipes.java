@@ -10,8 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import org.australis.connectors.follow.FileIdentity;
 import org.australis.connectors.follow.GrowingFileStream;
-import org.australis.connectors.follow.OpenFile;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.LinuxPipe;
 import org.australis.connectors.input.RowChunk;
@@ -84,7 +84,7 @@ public final class Pipes {
 
     /** Returns true once the pipe has no writer and another file has {@code path}. Until then, that file's writer may be blocked. */
     private static boolean spliceBytes(@Nullable Path path, ByteSpool spool) throws IOException {
-        long inode = path == null ? 0 : OpenFile.readInode(path);
+        FileIdentity identity = path == null ? null : FileIdentity.readIdentity(path);
         try (LinuxPipe pipe = new LinuxPipe(path)) {
             for (boolean hasWriterBytes = false; !spool.isStopped(); ) {
                 long startNanos = System.nanoTime();
@@ -100,10 +100,10 @@ public final class Pipes {
                     endWriter(spool, hasWriterBytes);
                     hasWriterBytes = false;
                 }
-                long currentInode = path == null ? 0 : OpenFile.readInode(path);
-                if (currentInode == inode && byteCount != LinuxPipe.BROKEN_LINE) {
+                FileIdentity currentIdentity = path == null ? null : FileIdentity.readIdentity(path);
+                if (Objects.equals(currentIdentity, identity) && byteCount != LinuxPipe.BROKEN_LINE) {
                     spool.recordPoll(startNanos);
-                } else if (currentInode >= 0 && byteCount == LinuxPipe.NO_WRITER) {
+                } else if (currentIdentity != null && byteCount == LinuxPipe.NO_WRITER) {
                     return true;
                 }
             }

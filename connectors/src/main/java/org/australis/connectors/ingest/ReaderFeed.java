@@ -181,6 +181,15 @@ final class ReaderFeed implements RowFeed {
     }
 
     @Override
+    public long findFaultyRowsStart() {
+        return filter == null
+                ? Timestamps.END
+                : Math.max(
+                        filter.getBoundary(),
+                        Math.max(filter.progress.getLatestPlausibleTime() + 1, chunkFilter.readClock()));
+    }
+
+    @Override
     public boolean keepsIncompleteBlock() {
         return liveInput != null && !liveInput.hasProducerEnded();
     }

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.client.Source;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,17 @@ final class RecoveredSpool {
                 ? times.lostSpans().getLast().to()
                 : cursor.followsGap() && !hasExtendedStream ? times.precedingRowsEnd() : Timestamps.BEGINNING;
         return end == Timestamps.END ? heldEnd : end;
+    }
+
+    /** Returns whether the run has ended before a primary had compared its repeated rows of some stream. A later segment shows that one had. */
+    boolean hasPendingComparison() {
+        return start != null
+                && start.comparedStreams().stream().anyMatch(stream -> {
+                    List<Span> spans = source.getRecovery().pendingSpans().getOrDefault(stream, List.of());
+                    long boundary =
+                            Objects.requireNonNull(start.boundariesByStream().get(stream));
+                    return !spans.isEmpty() && spans.stream().allMatch(span -> span.from() < boundary);
+                });
     }
 
     boolean isAcknowledged() {

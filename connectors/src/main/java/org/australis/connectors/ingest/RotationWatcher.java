@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import org.australis.connectors.follow.FileIdentity;
 import org.australis.connectors.follow.GrowingFileStream;
 import org.australis.connectors.follow.OpenFile;
 import org.australis.connectors.follow.PathEvents;
@@ -140,13 +141,13 @@ final class RotationWatcher implements Closeable {
     private void openNewFile() throws IOException {
         while (!isClosed) {
             creationCount += takeCreationCount();
-            long inode = OpenFile.readInode(path);
-            boolean isLastFile = !files.isEmpty() && inode == files.getLast().inode;
+            FileIdentity identity = FileIdentity.readIdentity(path);
+            boolean isLastFile = !files.isEmpty() && files.getLast().identity.equals(identity);
             hasLostEvents &= !isLastFile;
             // The same file has got the path again. After two creations, another may have had it in between.
             creationCount = isLastFile && creationCount == 1 ? 0 : creationCount;
             // logrotate creates a file before it sets its owner and mode.
-            if (inode < 0
+            if (identity == null
                     || (isLastFile && creationCount == 0)
                     || (!files.isEmpty()
                             && !Files.isReadable(path)

@@ -45,6 +45,11 @@ public interface RowFeed extends AutoCloseable {
         return false;
     }
 
+    /** Returns the time from which the rows of an ended feed have a faulty time: they are ahead of the clock, and earlier rows have followed them. */
+    default long findFaultyRowsStart() {
+        return Timestamps.END;
+    }
+
     /** Returns whether a later run continues the input, so that only {@link #getBoundary} holds at its end. */
     default boolean keepsIncompleteBlock() {
         return false;

@@ -48,6 +48,11 @@ final class RowProgress {
     private long suspectTime = Timestamps.BEGINNING;
     private int suspectRowCount;
 
+    /** The earliest and the latest of the suspect rows that {@link #addRowAheadOfClock} has added. */
+    private long firstAheadTime = Timestamps.END;
+
+    private long lastAheadTime = Timestamps.BEGINNING;
+
     /** Whether a row counts only at the end of the input. */
     private boolean defersRows;
 
@@ -89,9 +94,30 @@ final class RowProgress {
         }
         suspectRowCount = 0;
         suspectTime = Timestamps.BEGINNING;
+        firstAheadTime = Timestamps.END;
+        lastAheadTime = Timestamps.BEGINNING;
         latestTime = Math.max(latestTime, time);
         connectionTime = Math.max(connectionTime, time);
         confirmedTime = connection == RowChunk.NO_CONNECTION && !defersRows ? latestTime : confirmedTime;
+    }
+
+    /**
+     * Adds a suspect row that may have been ahead of the clock, but within {@code max_clock_skew}. A producer's clock may be fast for
+     * good, so such rows count once they have advanced by more than {@code confirmationNanos} without another row between them.
+     */
+    void addRowAheadOfClock(long time, long confirmationNanos) {
+        if (time > Timestamps.add(firstAheadTime, confirmationNanos)) {
+            addRow(lastAheadTime, false);
+        }
+        firstAheadTime = Math.min(firstAheadTime, time);
+        lastAheadTime = Math.max(lastAheadTime, time);
+        connectionTime = Math.max(connectionTime, latestTime);
+        addRow(time, true);
+    }
+
+    /** Returns the time of the latest row, apart from the suspect ones that another row has discounted. */
+    long getLatestPlausibleTime() {
+        return Math.max(latestTime, suspectTime);
     }
 
     void endChunk(boolean endsConnection) {

@@ -10,14 +10,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.connectors.ingest.IngestOptions.Mode;
+import org.australis.connectors.input.RowSorter;
 import org.australis.connectors.input.StreamAssigner;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchCodec;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.australis.protocol.source.SourceMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts released rows into the segments that each {@link StreamCursor} selects. Streams of one region that have the same span share a segment. */
@@ -49,6 +55,9 @@ final class SegmentCutter {
     private record GroupKey(String region, Span span, boolean isSkipped) {}
 
     private record Group(Span span, boolean isSkipped, List<StreamCursor> cursors, IntArrayList rows) {}
+
+    /** The rest of a segment is left for the rows of earlier times. */
+    private static final int MAX_BYTES_PER_TIME = SourceMessage.MAX_SEGMENT_BYTES - (1 << 20);
 
     private final TableDefinition table;
     private final Continuity continuity;
@@ -139,6 +148,28 @@ final class SegmentCutter {
                 }
             }
         }
+    }
+
+    /** Throws if the rows of one time and region do not fit a segment, so that no part of a refused file is committed. */
+    void requireSendableRows(RowSorter sorter, IngestTarget target) {
+        sorter.visitLargeTimes(
+                MAX_BYTES_PER_TIME / 2,
+                rows -> IntStream.range(0, rows.rowCount())
+                        .boxed()
+                        .collect(Collectors.groupingBy(
+                                row -> target.getStream(readStreamValue(rows, row))
+                                        .region(),
+                                Collectors.toCollection(IntArrayList::new)))
+                        .forEach((region, indexes) -> {
+                            int byteCount = BatchCodec.encode(selectRows(rows, indexes)).length;
+                            if (byteCount > MAX_BYTES_PER_TIME) {
+                                throw new AustralisException(
+                                        AustralisException.Code.LIMIT_EXCEEDED,
+                                        "the " + indexes.size() + " rows of region " + region + " at "
+                                                + Timestamps.format(rows.times()[0]) + " take " + byteCount
+                                                + " bytes; the limit for one timestamp is " + MAX_BYTES_PER_TIME);
+                            }
+                        }));
     }
 
     /** Returns the step to the boundary {@code to}, given all remaining rows before it. */

@@ -59,6 +59,8 @@ final class SpoolRecovery implements AutoCloseable {
     /** The spans of the recovered segments, by stream. The client's loop reads it too. */
     private final Map<String, List<Span>> pendingSpans = new ConcurrentHashMap<>();
 
+    private CompletableFuture<Void> comparisons = CompletableFuture.completedFuture(null);
+
     SpoolRecovery(IngestContext context, @Nullable RunDirectory ownDirectory, IngestProgress progress) {
         this.context = context;
         this.ownDirectory = ownDirectory;
@@ -68,6 +70,11 @@ final class SpoolRecovery implements AutoCloseable {
         registry = context.registry();
         messages = context.messages();
         restoredStreams = new RestoredStreams(context.stateFiles());
+    }
+
+    /** Returns the outcome of the recovered segments that repeat committed rows. Their run would have sent nothing new before it. */
+    CompletableFuture<Void> getComparisons() {
+        return comparisons;
     }
 
     /** Returns the last cursor that an ended run has stored for {@code key}, or null. */
@@ -221,7 +228,11 @@ final class SpoolRecovery implements AutoCloseable {
             Batch rows = spool.selectUnsentRows(stream, spool.takeHeldRows(stream), findSentBoundary(stream));
             Overlap known = spool.cursor != null && spool.cursor.overlap() != null ? spool.cursor.overlap() : overlap;
             Batch newRows = rows.slice(point.boundary(), Timestamps.END);
-            heldRows.addRecoveredRows(spool.inputState, known, newRows, point.boundary());
+            boolean hasUncomparedRows = spool.start != null
+                    && spool.start.comparedStreams().contains(stream)
+                    && Arrays.stream(rows.times(), 0, rows.rowCount())
+                            .anyMatch(time -> time < point.boundary() && !point.isAbandoned(time));
+            heldRows.addRecoveredRows(spool.inputState, known, newRows, point.boundary(), hasUncomparedRows);
             if (ownSpools.contains(spool) && spool.start != null && spool.start.hasBoundary(stream, point.boundary())) {
                 repeatedTime = Arrays.stream(rows.times(), 0, rows.rowCount())
                         .filter(time -> time < point.boundary() && !point.isAbandoned(time))
@@ -438,7 +449,10 @@ final class SpoolRecovery implements AutoCloseable {
         spansByStream.forEach((stream, spans) -> pendingSpans
                 .computeIfAbsent(stream, _ -> new CopyOnWriteArrayList<>())
                 .addAll(spans));
-        CompletableFuture<Void> _ = progress.addSegment(0, Timestamps.BEGINNING, spool.completion);
+        CompletableFuture<Void> commit = progress.addSegment(0, Timestamps.BEGINNING, spool.completion);
+        if (spool.hasPendingComparison()) {
+            comparisons = CompletableFuture.allOf(comparisons, commit);
+        }
     }
 
     private void recoverHeldRows(RecoveredSpool spool) {

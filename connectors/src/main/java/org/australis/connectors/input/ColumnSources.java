@@ -1,12 +1,17 @@
 package org.australis.connectors.input;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
+import org.australis.sql.logical.Types;
 import org.jspecify.annotations.Nullable;
 
 /** Which field or {@code set} expression supplies each column of a table. Thread-safe. */
@@ -21,7 +26,10 @@ final class ColumnSources {
 
     final int[] fieldIndexes;
 
-    ColumnSources(Input input, ConversionRules rules, FieldNames names) {
+    /** For each field that is read and has a mask, the index of the Boolean field that says where it is NULL. */
+    final Map<Integer, Integer> maskIndexesByField = new HashMap<>();
+
+    ColumnSources(Input input, ConversionRules rules, FieldNames names, boolean appliesMasks) {
         this.rules = rules;
         fieldCount = names.size();
         validateNames(input, rules.table(), rules.layout(), names);
@@ -40,6 +48,38 @@ final class ColumnSources {
         fieldIndexes = columns.stream()
                 .mapToInt(column -> rules.layout().isAssigned(column.name()) ? -1 : names.findIndex(column.name()))
                 .toArray();
+        assignedColumns.forEach(
+                column -> readRenamedInteger(column, columns.get(column).name(), names));
+        for (String name : appliesMasks ? names.listUsedFields(rules.table(), rules.layout()) : List.<String>of()) {
+            int maskIndex = names.findMaskIndex(name);
+            if (maskIndex >= 0) {
+                maskIndexesByField.put(names.findIndex(name), maskIndex);
+            }
+        }
+    }
+
+    /** Returns the type of the column that a field supplies without an expression, or null. */
+    @Nullable
+    DataType findColumnType(int fieldIndex) {
+        return IntStream.range(0, types.length)
+                .filter(column -> fieldIndexes[column] == fieldIndex)
+                .mapToObj(column -> types[column])
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** An assignment that only renames an id gets the checks of a field, which a CAST lacks. */
+    private void readRenamedInteger(int column, String columnName, FieldNames names) {
+        String text = Objects.requireNonNull(rules.layout().assignments().get(columnName.toLowerCase(Locale.ROOT)))
+                .text()
+                .strip();
+        int field = text.matches("[\\p{L}_][\\w.]*|\"[^\"]+\"") && !text.equalsIgnoreCase("null")
+                ? names.findIndex(text.replace("\"", ""))
+                : -1;
+        if (field >= 0 && Types.isInteger(types[column]) && findColumnType(field) == null) {
+            fieldIndexes[column] = field;
+            expressionIndexes[column] = -1;
+        }
     }
 
     /** Returns whether the field is the value of a VARCHAR or BINARY column. */

@@ -68,6 +68,11 @@ final class FieldNames {
         return indexes.getOrDefault(normalizeName(name), -1);
     }
 
+    /** Returns the index of the field in which Astropy stores the mask of the field {@code name}, or -1. */
+    int findMaskIndex(String name) {
+        return findIndex(name + ".mask");
+    }
+
     boolean isRepeated(String name) {
         return repeatedNames.contains(normalizeName(name));
     }

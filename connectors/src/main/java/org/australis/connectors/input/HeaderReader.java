@@ -27,6 +27,7 @@ final class HeaderReader {
     private final Consumer<Rejection> rejections;
     private final List<Delimiter> delimiters;
     private final List<TextRecord> titleLines = new ArrayList<>();
+    private final EcsvMetadata metadata = new EcsvMetadata();
     private InputLayout layout;
     /** The line of the first whole JSON object of a pipe, or 0 until it is buffered. */
     private long objectLineNumber;
@@ -102,6 +103,7 @@ final class HeaderReader {
                     }
                 }
             } else if (comment != null) {
+                metadata.addComment(comment);
                 DelimitedFormat header = parseHeader(line.lineNumber(), comment);
                 if (header != null) {
                     commentedHeader = header;
@@ -110,6 +112,7 @@ final class HeaderReader {
             } else {
                 DelimitedFormat header = parseHeader(line.lineNumber(), line.text());
                 if (header != null) {
+                    metadata.requireUtc(input, table, layout);
                     formatText = line.text();
                     return header;
                 }

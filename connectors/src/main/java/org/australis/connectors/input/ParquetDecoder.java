@@ -29,6 +29,7 @@ import org.apache.parquet.schema.Type;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
 import org.australis.core.value.Values;
+import org.australis.sql.logical.Types;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one column of a Parquet file to the Java classes of {@link Values}. */
@@ -43,6 +44,9 @@ final class ParquetDecoder {
     /** Whether a value is a REAL whose shortest digits count, as in a CAST. Those of the equal DOUBLE are longer. */
     private final boolean usesDigitsOfReal;
 
+    /** That of the column, if it is an integer and the field is a 32-bit float. */
+    private final @Nullable DataType integerType;
+
     /** {@code columnType} is that of the table column that the field supplies, or null if only {@code set} reads it. */
     ParquetDecoder(String name, Type type, @Nullable DataType columnType, NullMarker nullMarker) {
         this.name = name;
@@ -55,6 +59,8 @@ final class ParquetDecoder {
                             + " is a list, map, struct or interval; expected a number, Boolean, text or a time. The set option reads a field of a struct as struct.field");
         }
         decoder = createDecoder(type.asPrimitiveType());
+        boolean isFloat = type.asPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.FLOAT;
+        integerType = isFloat && columnType != null && Types.isInteger(columnType) ? columnType : null;
         isNullMarker = nullMarker.createValueMatcher(number -> roundToType(number, type.asPrimitiveType()));
         usesDigitsOfReal = columnType != null
                 && (columnType.kind() == DataType.Kind.DECIMAL || columnType.kind() == DataType.Kind.VARCHAR)
@@ -84,6 +90,14 @@ final class ParquetDecoder {
     }
 
     private Object narrowValue(Object value) {
+        if (integerType != null
+                && value instanceof Double number
+                && Double.isFinite(number)
+                && Math.abs(number) >= 0x1p24) {
+            throw AustralisException.invalid("field " + Values.quoteText(name) + " has the 32-bit float "
+                    + number.floatValue() + ", which may have lost digits, but the type is " + integerType
+                    + "; write the column as integers");
+        }
         return usesDigitsOfReal && value instanceof Double number ? Float.valueOf(number.floatValue()) : value;
     }
 

@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReadStoreImpl;
@@ -24,8 +26,6 @@ import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 import org.australis.core.AustralisException;
-import org.australis.core.schema.DataType;
-import org.australis.core.schema.Field;
 import org.australis.core.value.Values;
 import org.australis.core.wire.Json;
 import org.jspecify.annotations.Nullable;
@@ -87,8 +87,16 @@ final class ParquetInput {
             throw AustralisException.invalid(
                     "the file " + allNames.describeMissingColumns(rules.table(), missingColumns));
         }
-        names = allNames.listUsedFields(rules.table(), rules.layout());
-        converter = new RecordConverter(input, rules, new JsonLinesFormat(names));
+        List<String> usedNames = allNames.listUsedFields(rules.table(), rules.layout());
+        Set<String> maskNames = usedNames.stream()
+                .mapToInt(allNames::findMaskIndex)
+                .filter(index -> index >= 0)
+                .mapToObj(allNames::getName)
+                .collect(Collectors.toSet());
+        names = paths.stream()
+                .filter(path -> usedNames.contains(path) || maskNames.contains(path))
+                .toList();
+        converter = new RecordConverter(input, rules, new JsonLinesFormat(names), true);
     }
 
     static boolean isParquetFile(Path path) throws IOException {
@@ -156,23 +164,13 @@ final class ParquetInput {
         return selected;
     }
 
-    private @Nullable DataType findColumnType(String field) {
-        FieldNames fields = new FieldNames(names);
-        return context.rules().table().schema().fields().stream()
-                .filter(column -> !context.rules().layout().isAssigned(column.name())
-                        && fields.findIndex(column.name()) == names.indexOf(field))
-                .map(Field::type)
-                .findFirst()
-                .orElse(null);
-    }
-
     private void readRowGroups(ParquetFileReader file) throws IOException {
         MessageType fileSchema = file.getFileMetaData().getSchema();
         List<ParquetDecoder> decoders = names.stream()
                 .map(name -> new ParquetDecoder(
                         name,
                         Objects.requireNonNull(typesByPath.get(name)),
-                        findColumnType(name),
+                        converter.findColumnType(names.indexOf(name)),
                         context.rules().layout().nullMarker()))
                 .toList();
         MessageType schema = new MessageType(fileSchema.getName(), selectFields(fileSchema, ""));

@@ -29,16 +29,27 @@ final class RecordConverter {
     private final @Nullable BlockScanner scanner;
 
     RecordConverter(Input input, ConversionRules rules, RecordFormat format) {
+        this(input, rules, format, format instanceof DelimitedFormat);
+    }
+
+    /** {@code appliesMasks} is false if {@code f.mask} can be a member of a field {@code f}, as in JSON. */
+    RecordConverter(Input input, ConversionRules rules, RecordFormat format, boolean appliesMasks) {
         this.input = input;
         this.format = format;
         table = rules.table();
         layout = rules.layout();
-        sources = new ColumnSources(input, rules, format.getFieldNames());
+        sources = new ColumnSources(input, rules, format.getFieldNames(), appliesMasks);
         scanner = switch (format) {
             case DelimitedFormat delimited ->
                 delimited.getDelimiter().toAsciiByte() == 0 ? null : new DelimitedScanner(delimited, layout);
             case JsonLinesFormat json -> new JsonScanner(json, layout);
         };
+    }
+
+    /** Like {@link ColumnSources#findColumnType}. */
+    @Nullable
+    DataType findColumnType(int fieldIndex) {
+        return sources.findColumnType(fieldIndex);
     }
 
     boolean isValidRow(TextRecord line) {
@@ -54,7 +65,9 @@ final class RecordConverter {
      * record, which is several times slower.
      */
     RowChunk convertBlock(List<TextRecord> records, Predicate<RowAssembler> scan) {
-        Batch rows = table.reference() ? null : new RowAssembler(sources, records.size()).assembleRows(scan);
+        Batch rows = table.reference() || !sources.maskIndexesByField.isEmpty()
+                ? null
+                : new RowAssembler(sources, records.size()).assembleRows(scan);
         return rows != null
                 ? new RowChunk(input.name(), rows, records, List.of())
                 : convertRecords(records.stream()
@@ -116,6 +129,11 @@ final class RecordConverter {
         }
         @Nullable String[] fields = format.parseFields(source.text());
         if (fields != null) {
+            sources.maskIndexesByField.forEach((field, mask) -> {
+                if (Boolean.TRUE.equals(Values.convertObject(DataType.BOOLEAN.withNullable(true), fields[mask]))) {
+                    fields[field] = null;
+                }
+            });
             for (int index = 0; index < fields.length; index++) {
                 boolean isEmptyValue =
                         "".equals(fields[index]) && format instanceof DelimitedFormat && !sources.isStringField(index);

@@ -1,9 +1,12 @@
 package org.australis.connectors.input;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -113,6 +116,56 @@ public final class RowSorter {
         }
         heldBytes -= releasedBytes;
         return new Release(rowCount == 0 ? Batch.EMPTY : copyReleasedRows(advancedRuns, rowCount), to);
+    }
+
+    /** Removes and returns the rows from {@code time} on, as if they had never been added. */
+    public Batch removeRowsFrom(long time) {
+        if (rowsEnd <= time) {
+            return Batch.EMPTY;
+        }
+        Batch rows = releaseAllRows();
+        addedRowCount -= rows.rowCount();
+        rowsEnd = Timestamps.BEGINNING;
+        addRows(rows.slice(Timestamps.BEGINNING, time));
+        return rows.slice(time, Timestamps.END);
+    }
+
+    /** Passes a copy of the remaining rows of each time that has more than {@code minBytes}, by {@link Batch#estimateBytes}. */
+    public void visitLargeTimes(long minBytes, Consumer<Batch> visitor) {
+        // Such a time has at least its share in some run, so only few times are counted.
+        Long2LongOpenHashMap bytesByTime = new Long2LongOpenHashMap();
+        visitEqualTimes((time, bytes) -> {
+            if (bytes * runs.size() > minBytes) {
+                bytesByTime.put(time, 0);
+            }
+        });
+        if (!bytesByTime.isEmpty()) {
+            visitEqualTimes((time, bytes) -> {
+                if (bytesByTime.containsKey(time)) {
+                    bytesByTime.addTo(time, bytes);
+                }
+            });
+        }
+        bytesByTime
+                .keySet()
+                .longStream()
+                .filter(time -> bytesByTime.get(time) > minBytes)
+                .sorted()
+                .forEach(time -> visitor.accept(Batch.concatenate(
+                        runs.stream().map(run -> run.rows.slice(time, time + 1)).toList())));
+    }
+
+    /** Passes the time and the size of each range of equal times  in each run. */
+    private void visitEqualTimes(LongLongBiConsumer visitor) {
+        for (SortedRun run : runs) {
+            long[] times = run.rows.times();
+            for (int first = run.nextRow, end = first; first < run.rows.rowCount(); first = end) {
+                while (end < run.rows.rowCount() && times[end] == times[first]) {
+                    end++;
+                }
+                visitor.accept(times[first], run.rows.estimateRangeBytes(first, end));
+            }
+        }
     }
 
     public Batch releaseAllRows() {

@@ -44,6 +44,9 @@ public final class KafkaPublisher {
     private final long queryId;
     private boolean hasConnected;
 
+    /** Whether the coordinator knew the transactional id before this run, or this run has committed a transaction. */
+    private boolean hasUsedId;
+
     /** Whether this run has had a record, or has advanced its position. */
     private boolean hasAdvanced;
     /** When the open transaction began, or null. */
@@ -109,6 +112,8 @@ public final class KafkaPublisher {
     private void publishUntilEnd(HangingTransactions transactions) throws InterruptedException {
         TransactionRepairer repairer = new TransactionRepairer(output, stateTopic, transactions, messages);
         TransactionDescription last = transactions.findLastTransaction();
+        hasUsedId |= last != null && !hasConnected;
+        repairer.requireStateOfEarlierOutput(hasUsedId);
         if (last != null) {
             takeoverDetector.requireNoSuccessor(last.transactionTimeoutMs());
             if (last.state() == TransactionState.COMPLETE_COMMIT) {
@@ -275,6 +280,7 @@ public final class KafkaPublisher {
                 .map(part -> part.withRanges(ranges, previousRanges))
                 .toList()));
         writer.commitTransaction();
+        hasUsedId = true;
         transactionNanos = null;
         committedRecordCount += records.size();
     }

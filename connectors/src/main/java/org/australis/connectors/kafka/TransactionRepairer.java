@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.australis.connectors.kafka.HangingTransactions.OpenTransaction;
+import org.australis.core.AustralisException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,40 @@ final class TransactionRepairer {
                     copyState(entry, hanging);
                 }
             }
+        }
+    }
+
+    /**
+     * Throws CONFLICT if the output may have records of this publisher although the state topic has none, as after its deletion.
+     * Call it before {@code initTransactions}, which makes the id known to the coordinator.
+     *
+     * @param hasUsedId whether the transactional id may have committed a transaction
+     */
+    void requireStateOfEarlierOutput(boolean hasUsedId) throws InterruptedException {
+        try (KafkaConsumer<byte[], byte[]> consumer = output.settings().createConsumer(null)) {
+            outputPartitions = TopicConsumer.listPartitions(consumer, output.topic());
+        }
+        // Each state precedes its output, so the output's end is read first.
+        if (transactions.fetchEndOffsets(outputPartitions, IsolationLevel.READ_UNCOMMITTED).values().stream()
+                .allMatch(offset -> offset == 0)) {
+            return;
+        }
+        stateTopic.prepareTopic();
+        long stateEndOffset = transactions.fetchHighWatermark(stateTopic.getPartition());
+        String cause = "topic '" + output.topic() + "' has had records, but the state topic '" + output.stateTopic()
+                + "' has no position of transactional id '" + output.transactionalId() + "'";
+        if (hasUsedId && !hasOwnState(0, stateEndOffset)) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    cause
+                            + ", which has been used. Pass a new --transactional-id, and --from with the first unpublished result time");
+        }
+        // The coordinator forgets an id after transactional.id.expiration.ms.
+        if (stateEndOffset == 0 && output.declaredFrom() == null) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    cause
+                            + ", so it may have been lost. Pass --from with the first unpublished result time, or --from beginning");
         }
     }
 
@@ -168,8 +204,23 @@ final class TransactionRepairer {
     }
 
     private boolean hasOwnState(long startOffset, long endOffset) {
-        return readUncommitted(stateTopic.getPartition(), startOffset, endOffset).stream()
-                .anyMatch(stateTopic::isOwnRecord);
+        AtomicBoolean hasOwnRecord = new AtomicBoolean();
+        TopicPartition partition = stateTopic.getPartition();
+        try (KafkaConsumer<byte[], byte[]> consumer = output.settings().createUncommittedConsumer()) {
+            consumer.assign(List.of(partition));
+            consumer.seek(
+                    partition,
+                    Math.max(
+                            startOffset,
+                            Objects.requireNonNull(consumer.beginningOffsets(List.of(partition))
+                                    .get(partition))));
+            visitRecords(
+                    consumer,
+                    partition,
+                    endOffset,
+                    record -> hasOwnRecord.compareAndSet(false, stateTopic.isOwnRecord(record)));
+        }
+        return hasOwnRecord.get();
     }
 
     /** If no output partition has a commit marker, an abort is right whatever the outcome was: records and state vanish together. */

@@ -1,5 +1,6 @@
 package org.australis.connectors.webhook;
 
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -36,16 +37,29 @@ public final class Webhook implements AutoCloseable {
     private final Consumer<String> messages;
     private final HttpClient client;
 
-    /** Each non-blank one of {@code headerLines} is {@code Name: value}. Throws INVALID for a malformed argument. */
-    public Webhook(String url, List<String> headerLines, Consumer<String> messages) {
+    /** Each non-blank one of {@code headerLines} is {@code Name: value}. Throws INVALID for a malformed argument and, unless {@code allowsPlainHttp}, if credentials could leave the machine unencrypted. */
+    public Webhook(String url, List<String> headerLines, boolean allowsPlainHttp, Consumer<String> messages) {
         this.messages = messages;
         try {
             URI uri = URI.create(url);
+            if (uri.getHost() == null && String.valueOf(uri.getRawAuthority()).contains("_")) {
+                throw AustralisException.invalid(
+                        "the webhook's host name has an underscore, which Java's HTTP client refuses; use an alias without one, or the IP address");
+            }
             template = HttpRequest.newBuilder(uri).header("Content-Type", "application/json");
             host = uri.getHost();
             if (uri.getUserInfo() != null) {
                 throw AustralisException.invalid(
                         "the webhook's URL has a user name; give an Authorization header in --webhook-headers instead");
+            }
+            boolean mayHaveCredentials =
+                    uri.getRawQuery() != null || !headerLines.stream().allMatch(String::isBlank);
+            if (mayHaveCredentials
+                    && !allowsPlainHttp
+                    && uri.getScheme().equalsIgnoreCase("http")
+                    && !isLoopback(host)) {
+                throw AustralisException.invalid("the webhook's headers or query would reach " + host
+                        + " unencrypted; use https://, or pass --allow-plain-http");
             }
         } catch (IllegalArgumentException _) {
             throw AustralisException.invalid("the webhook's URL must have the form http[s]://HOST[:PORT][/PATH]");
@@ -84,6 +98,16 @@ public final class Webhook implements AutoCloseable {
     @Override
     public void close() {
         client.shutdownNow();
+    }
+
+    /** Any other name could resolve to another machine at a later request. */
+    private static boolean isLoopback(String host) {
+        try {
+            return host.equalsIgnoreCase("localhost")
+                    || InetAddress.ofLiteral(host).isLoopbackAddress();
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
     }
 
     private boolean tryAddHeader(String line) {

@@ -50,4 +50,36 @@ class RowProgressTest {
         });
         return progress.getConfirmedTime();
     }
+
+    @Test
+    void aBlockAheadOfTheClockIsDiscountedByTheNextRow() {
+        RowProgress single = new RowProgress(1);
+        single.addRow(100, false);
+        LongStream.of(500, 505, 510).forEach(time -> single.addRowAheadOfClock(time, 10));
+        single.acceptSuspectRows(101);
+        single.addRow(102, false);
+        single.addRowAheadOfClock(520, 10);
+        assertThat(single.getConfirmedTime()).isEqualTo(102);
+    }
+
+    @Test
+    void aProducerWhoseClockStaysFastAdvances() {
+        RowProgress single = new RowProgress(1);
+        LongStream.of(500, 505, 511).forEach(time -> single.addRowAheadOfClock(time, 10));
+        assertThat(single.getConfirmedTime()).isEqualTo(505);
+        single.acceptSuspectRows(511);
+        assertThat(single.getConfirmedTime()).isEqualTo(511);
+    }
+
+    @Test
+    void aConnectionAheadOfTheClockDoesNotHoldBackAnother() {
+        RowProgress shared = new RowProgress(2);
+        shared.beginChunk(1);
+        shared.addRow(100, false);
+        shared.endChunk(false);
+        shared.beginChunk(2);
+        shared.addRowAheadOfClock(500, 10);
+        shared.endChunk(false);
+        assertThat(shared.getConfirmedTime()).isEqualTo(100);
+    }
 }

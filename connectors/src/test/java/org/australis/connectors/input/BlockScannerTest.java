@@ -149,7 +149,8 @@ class BlockScannerTest {
         ColumnSources sources = new ColumnSources(
                 Input.fromStandardInput(InputStream.nullInputStream()),
                 new ConversionRules(TABLE, LAYOUT, ASSIGNER, new TextExpressions()),
-                new FieldNames(NAMES));
+                new FieldNames(NAMES),
+                false);
         Batch rows = new RowAssembler(sources, 1)
                 .assembleRows(assembler ->
                         scanner.scanLines(new LineBlock(line, new int[] {0, line.length}, _ -> 1), assembler));

@@ -1,6 +1,7 @@
 package org.australis.connectors.webhook;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,8 +38,8 @@ class WebhookResponseTest {
     @ValueSource(strings = {"204 No Content", "200 OK"})
     void statusOf2xxAcceptsAChangeWhateverFollows(String status) throws Exception {
         try (ServerSocket receiver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                Webhook webhook =
-                        new Webhook("http://127.0.0.1:" + receiver.getLocalPort(), List.of(), Assertions::fail)) {
+                Webhook webhook = new Webhook(
+                        "http://127.0.0.1:" + receiver.getLocalPort(), List.of(), false, Assertions::fail)) {
             Thread.ofPlatform().daemon().start(new FutureTask<>(() -> sendResponseWithoutBody(receiver, status)));
 
             webhook.postUntilAccepted("1-key", "{}");
@@ -56,5 +58,28 @@ class WebhookResponseTest {
             connection.shutdownOutput();
             return connection.getInputStream().transferTo(OutputStream.nullOutputStream());
         }
+    }
+
+    /** The constructor opens no connection. */
+    @Test
+    void credentialsNeedTlsUnlessTheReceiverIsOnLoopback() {
+        List<String> headers = List.of("Authorization: Bearer secret");
+        assertThatThrownBy(() -> new Webhook("http://receiver.invalid/a", headers, false, Assertions::fail))
+                .hasMessageContaining("unencrypted");
+        assertThatThrownBy(
+                        () -> new Webhook("HTTP://receiver.invalid/a?token=secret", List.of(), false, Assertions::fail))
+                .hasMessageContaining("unencrypted")
+                .hasMessageNotContaining("secret");
+        for (String url :
+                List.of("https://receiver.invalid/a", "http://localhost/a", "http://[::1]/a", "http://127.0.0.2/a")) {
+            new Webhook(url, headers, false, Assertions::fail).close();
+        }
+        new Webhook("http://receiver.invalid/a", headers, true, Assertions::fail).close();
+    }
+
+    @Test
+    void theErrorNamesAnUnderscoreInTheHost() {
+        assertThatThrownBy(() -> new Webhook("http://alert_receiver:80/a", List.of(), false, Assertions::fail))
+                .hasMessageContaining("underscore");
     }
 }

@@ -17,9 +17,23 @@ import org.australis.core.time.Timestamps;
 
 /** Converts a non-null Java value or text to the Java class of a SQL type. */
 final class ValueConverter {
+    /** From this magnitude on, a spreadsheet saves an integer with an exponent and six digits, as in 1.23457E+11. */
+    private static final double MIN_ABBREVIATED_INTEGER = 1e11;
+
     private ValueConverter() {}
 
+    /** Like {@link #convertAnySpelling}, and refuses an integer that a floating-point format may have rounded. */
     static Object convert(DataType type, Object value) {
+        Object result = convertAnySpelling(type, value);
+        if (result instanceof Integer
+                || result instanceof Long
+                || (result instanceof BigDecimal && type.scale() == 0)) {
+            requireUnrounded(type, value, ((Number) result).doubleValue());
+        }
+        return result;
+    }
+
+    static Object convertAnySpelling(DataType type, Object value) {
         return switch (type.kind()) {
             case BOOLEAN -> Boolean.valueOf(convertBoolean(type, value));
             case INT -> Integer.valueOf((int) convertInteger(type, value, Integer.MIN_VALUE, Integer.MAX_VALUE));
@@ -40,7 +54,11 @@ final class ValueConverter {
     static void appendText(ColumnBuilder builder, DataType type, CharSequence text) {
         switch (type.kind()) {
             case INT -> builder.appendInt((int) convertInteger(type, text, Integer.MIN_VALUE, Integer.MAX_VALUE));
-            case BIGINT -> builder.appendLong(convertInteger(type, text, Long.MIN_VALUE, Long.MAX_VALUE));
+            case BIGINT -> {
+                long number = convertInteger(type, text, Long.MIN_VALUE, Long.MAX_VALUE);
+                requireUnrounded(type, text, (double) number);
+                builder.appendLong(number);
+            }
             case DOUBLE -> builder.appendDouble(NumberParser.parseDouble(text));
             case TIMESTAMP -> builder.appendLong(requirePrecision(type, text, TimestampParser.parseTimestamp(text)));
             default -> Values.appendConverted(builder, convert(type, text));
@@ -72,10 +90,7 @@ final class ValueConverter {
                 return isNegative ? -magnitude : magnitude;
             }
         }
-        // The shortest digits of a large REAL can be those of another integer.
-        BigDecimal decimal = value instanceof Float number && Float.isFinite(number)
-                ? new BigDecimal(number)
-                : readDecimal(type, value);
+        BigDecimal decimal = readDecimal(type, value);
         if (decimal.compareTo(BigDecimal.valueOf(minimum)) < 0 || decimal.compareTo(BigDecimal.valueOf(maximum)) > 0) {
             throw createError(value, "is out of range for " + type + " (" + minimum + " to " + maximum + ")");
         }
@@ -83,6 +98,38 @@ final class ValueConverter {
             throw createError(value, "has a fraction, but the type is " + type);
         }
         return decimal.longValue();
+    }
+
+    /** {@code number} is the integer that {@code value} denotes. Several ids can share one float, as in pandas beside a missing value. */
+    private static void requireUnrounded(DataType type, Object value, double number) {
+        double magnitude = Math.abs(number);
+        boolean mayBeRounded = switch (value) {
+            case Float _ -> magnitude >= 0x1p24;
+            case Double _ -> magnitude >= 0x1p53;
+            case CharSequence text ->
+                magnitude >= MIN_ABBREVIATED_INTEGER
+                        && hasPointOrExponent(text)
+                        && (magnitude >= 0x1p53
+                                || (text.toString().contains("E+")
+                                        && readDecimal(type, text).scale() < 0));
+            default -> false;
+        };
+        if (mayBeRounded) {
+            throw createError(
+                    value,
+                    "is a floating-point number that may have lost digits, but the type is " + type
+                            + "; write the column as integers");
+        }
+    }
+
+    private static boolean hasPointOrExponent(CharSequence text) {
+        for (int index = 0; index < text.length(); index++) {
+            char next = text.charAt(index);
+            if (next == '.' || next == 'e' || next == 'E') {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Rounds half away from zero to the scale, as a SQL assignment does. */

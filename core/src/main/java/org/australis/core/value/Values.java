@@ -43,6 +43,11 @@ public final class Values {
         return null;
     }
 
+    /** Converts text as SQL's CAST does. Unlike {@link #convertObject}, it accepts a large integer with a point or an exponent. */
+    public static Object castText(DataType type, String text) {
+        return ValueConverter.convertAnySpelling(type, text);
+    }
+
     /** Like {@link #convertObject}, for a JSON scalar. A null or missing node is SQL NULL. */
     public static @Nullable Object convertJson(DataType type, @Nullable JsonNode node) {
         if (node == null || node.isNull() || node.isMissingNode()) {

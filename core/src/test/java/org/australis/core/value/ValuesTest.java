@@ -99,8 +99,13 @@ class ValuesTest {
     }
 
     @Test
-    void floatKeepsItsIntegerValue() {
-        assertThat(Values.convertObject(DataType.BIGINT, 0x1p40f)).isEqualTo(1L << 40);
+    void aFloatIsAnIntegerOnlyWhileNoOtherIntegerRoundsToIt() {
+        assertThat(Values.convertObject(DataType.BIGINT, 0x1p24f - 1)).isEqualTo((1L << 24) - 1);
+        assertThatThrownBy(() -> Values.convertObject(DataType.BIGINT, 0x1p40f))
+                .hasMessageContaining("may have lost digits");
+        assertThatThrownBy(() -> Values.convertObject(DataType.BIGINT, 0x1p53))
+                .hasMessageContaining("may have lost digits");
+        assertThat(Values.castText(DataType.BIGINT, "1e18")).isEqualTo(1_000_000_000_000_000_000L);
     }
 
     @Test

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
@@ -149,6 +151,16 @@ public record ClusterStatus(
             List<FragmentStatus> fragments,
             long scanErrorCount,
             String planProblem) {
+        /** Returns the failed expression evaluations of its scans and stages. Of each fragment's replicas, one counts. */
+        public long countExpressionErrors() {
+            Map<List<Long>, Long> countsByFragment = new HashMap<>();
+            fragments.forEach(replica -> countsByFragment.merge(
+                    List.of(replica.queryId(), (long) replica.stage(), (long) replica.partition()),
+                    replica.errorCount(),
+                    Math::max));
+            return countsByFragment.values().stream().reduce(scanErrorCount, Long::sum);
+        }
+
         /** Returns the correction of the most advanced output replica, or null unless the query is correcting. */
         public @Nullable Correction findCorrection() {
             return fragments.stream()

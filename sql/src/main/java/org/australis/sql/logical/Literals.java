@@ -54,7 +54,7 @@ public final class Literals {
     /** Parses text as a value of {@code type}, and refuses invalid text. */
     public static Literal parseLiteral(String text, DataType type) {
         ColumnBuilder builder = new ColumnBuilder(type.physicalType(), 1);
-        Values.appendText(builder, type, text);
+        Values.appendConverted(builder, Values.castText(type, text));
         return readLiteral(builder.build(), 0, type);
     }
 

@@ -6,7 +6,6 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
-import java.util.Objects;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
 import org.australis.core.time.Timestamps;
@@ -104,7 +103,7 @@ public final class Casts {
 
     private static Object parseValue(Text text, DataType type) throws EvaluationException {
         try {
-            return Objects.requireNonNull(Values.convertObject(type, text.toString()));
+            return Values.castText(type, text.toString());
         } catch (AustralisException exception) {
             throw new EvaluationException(exception);
         }
