@@ -64,6 +64,17 @@ def test_pandas_reads_through_sqlalchemy(postgres_url: str, client: australis.Cl
     assert frame["snr"].tolist() == [9, 8]
 
 
+def test_sqlalchemy_reflects_tables_and_streams_results(postgres_url: str) -> None:
+    engine = sqlalchemy.create_engine(postgres_url.replace("postgresql:", "postgresql+psycopg:"))
+    inspector = sqlalchemy.inspect(engine)
+    assert "public" in inspector.get_schema_names()
+    assert {"flares", "bright_flares"} <= set(inspector.get_table_names())
+    assert sorted(pd.read_sql_table("bright_flares", engine)["snr"]) == [8, 9]
+    with engine.connect().execution_options(stream_results=True) as connection:
+        assert [len(chunk) for chunk in pd.read_sql(BRIGHT_PULSES, connection, chunksize=1)] == [1, 1]
+    engine.dispose()
+
+
 @pytest.mark.parametrize("is_binary", [False, True])
 def test_psycopg_parameters_stay_values(postgres_url: str, is_binary: bool) -> None:
     values = (True, -3, 2**40, 0.1, Decimal("-10000.050"), "' OR 1=1 --", START, timedelta(hours=-30.5), None)

@@ -50,7 +50,7 @@ CAST('1.0000000596046448' AS DOUBLE)         | REAL           | 1.0000001
 CAST(14.2 AS FLOAT)                          | DOUBLE         | 14.199999809265137
 CAST(4206.9 AS FLOAT)                        | DECIMAL(12, 6) | 4206.900000
 CAST(4206.9 AS FLOAT)                        | VARCHAR        | 4206.9
-CAST(1073741824 AS FLOAT)                    | INT            | 1073741824
+CAST(16777215 AS FLOAT)                      | INT            | 16777215
 CAST('NaN' AS DOUBLE)                        | DOUBLE         | NaN
 CAST(7 AS DOUBLE)                            | INT            | 7
 CAST(-9999 AS DOUBLE)                        | DOUBLE         | ""

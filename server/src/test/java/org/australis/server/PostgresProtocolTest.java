@@ -8,6 +8,7 @@ import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -90,6 +91,55 @@ class PostgresProtocolTest extends SelectFixture {
             waitForSelectCount(1);
             connection.rollback();
             waitForSelectCount(0);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            WHERE snr > ? AND ts > ? LIMIT ?                | float8 timestamptz int8
+            WHERE beam % ? IN (?, 1) AND label LIKE ?       | int4 int4 text
+            WHERE ts + ? > ts AND SQRT(?) > ?::real         | interval float8 float4
+            GROUP BY beam HAVING COUNT(*) BETWEEN ? AND 100 | int8
+            """)
+    void anUntypedParameterHasTheTypeThatItsUseImplies(String clause, String expectedTypes) throws SQLException {
+        try (Connection connection = connect("");
+                PreparedStatement select = connection.prepareStatement("SELECT beam FROM detections " + clause)) {
+            ParameterMetaData parameters = select.getParameterMetaData();
+            List<String> types = new ArrayList<>();
+            for (int number = 1; number <= parameters.getParameterCount(); number++) {
+                types.add(parameters.getParameterTypeName(number));
+            }
+            assertThat(types).containsExactly(expectedTypes.split(" "));
+        }
+    }
+
+    @Test
+    void anUntypedParameterRoundsNoInteger() throws SQLException {
+        try (Connection connection = connect("stringtype=unspecified");
+                PreparedStatement select =
+                        connection.prepareStatement("SELECT 310000000000000001 % ? AS x WHERE 3 > ?")) {
+            select.setString(1, "2");
+            select.setString(2, "2.5");
+            assertThat(readColumn(select.executeQuery(), "x")).containsExactly("1");
+        }
+    }
+
+    @Test
+    void aDeclaredCursorFetchesInParts() throws SQLException {
+        try (Connection connection = connect("");
+                Statement statement = connection.createStatement()) {
+            String declaration = "DECLARE part NO SCROLL CURSOR FOR SELECT label FROM detections";
+            assertThatThrownBy(() -> statement.execute(declaration)).hasMessageContaining("open transaction");
+            connection.setAutoCommit(false);
+            statement.execute(declaration);
+            assertThat(readColumn(statement.executeQuery("FETCH FORWARD 7 FROM part"), "label"))
+                    .hasSize(7);
+            assertThat(readColumn(statement.executeQuery("FETCH ALL IN part"), "label"))
+                    .hasSize(ROW_COUNT - 7);
+            assertThat(readColumn(statement.executeQuery("FETCH part"), "label"))
+                    .isEmpty();
+            statement.execute("SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL");
+            assertThatThrownBy(() -> statement.execute("FETCH part")).hasMessageContaining("does not exist");
         }
     }
 

@@ -14,6 +14,9 @@ sealed interface Command {
     /** SHOW or EXPLAIN. Its columns are known only from its result, so it has already run. */
     record Listing(Schema schema, Batch rows) implements Command {}
 
+    /** The next {@code rowCount} rows of a declared cursor. */
+    record Fetch(Portal cursor, long rowCount) implements Command {}
+
     /** A statement without rows. {@code action} returns its command tag, or empty for an empty statement. */
     record Action(Supplier<String> action) implements Command {}
 
@@ -21,6 +24,7 @@ sealed interface Command {
         return switch (this) {
             case Select select -> select.select().schema();
             case Listing listing -> listing.schema();
+            case Fetch fetch -> fetch.cursor().findSchema();
             case Action _ -> null;
         };
     }

@@ -1,15 +1,21 @@
 package org.australis.server.postgres;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.DataType;
 import org.australis.core.schema.Schema;
+import org.australis.core.value.Values;
 import org.australis.engine.plan.Expression;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.server.api.LocalNode;
+import org.australis.server.select.PostgresType;
 import org.australis.sql.statement.ScriptPart;
 import org.australis.sql.statement.StatementParser;
 import org.australis.sql.syntax.SqlText;
@@ -58,6 +64,14 @@ final class CommandParser {
             case "RESET" -> createAction(keyword, () -> resetSetting(tokens));
             case "DISCARD", "DEALLOCATE" -> new Command.Action(() -> closeStatements(tokens, keyword));
             case "SET" -> createAction(keyword, () -> applySetting(tokens));
+            case "DECLARE" -> parseDeclaration(tokens, parameters);
+            case "FETCH" -> parseFetch(tokens);
+            case "CLOSE" -> {
+                String name = tokens.acceptTokens("ALL") ? null : TransactionState.readName(tokens, "a cursor name");
+                yield createAction("CLOSE CURSOR", () -> session.closeCursors(name));
+            }
+            // No session can listen, and connection pools send it.
+            case "UNLISTEN" -> new Command.Action(() -> keyword);
             case "COPY" -> {
                 EventCopy copy = EventCopy.parseStatement(tokens);
                 yield new Command.Action(() -> copy.sendEvents(node.client(), sender, session.getCancellation()));
@@ -91,6 +105,77 @@ final class CommandParser {
                                     .toList())
                     .findSchema();
         }
+    }
+
+    /** Replaces each 0 of {@code declaredOids} by the type that the statement implies, or by text. */
+    List<Integer> inferParameterOids(SqlText text, List<Integer> declaredOids) {
+        TokenCursor tokens = new TokenCursor(text);
+        if (tokens.acceptTokens("DECLARE")) {
+            readCursorHeader(tokens);
+        }
+        List<@Nullable DataType> types = new ArrayList<>();
+        declaredOids.forEach(oid -> types.add(oid == 0 ? null : ValueCodec.getDataType(PostgresType.findByOid(oid))));
+        List<@Nullable DataType> inferredTypes = StatementParser.beginsOneShotStatement(tokens.peekToken())
+                ? node.selects()
+                        .inferParameterTypes(
+                                session.getPrincipal(),
+                                DialectTranslator.translateSelect(
+                                        tokens.readText("a SELECT", false), this::findSetting),
+                                types)
+                : types;
+        return IntStream.range(0, types.size())
+                .mapToObj(index -> {
+                    PostgresType type = PostgresType.fromDataType(
+                            Objects.requireNonNullElse(inferredTypes.get(index), DataType.VARCHAR));
+                    return declaredOids.get(index) != 0
+                            ? declaredOids.get(index)
+                            : (type == PostgresType.BYTEA ? PostgresType.TEXT : type).getOid();
+                })
+                .toList();
+    }
+
+    private Command parseDeclaration(TokenCursor tokens, List<Expression.Literal> parameters) {
+        String name = readCursorHeader(tokens);
+        if (!StatementParser.beginsOneShotStatement(tokens.peekToken())
+                || !(parseCommand(tokens.readText("a SELECT", false), parameters) instanceof Command.Select select)) {
+            throw tokens.createSyntaxError("a SELECT");
+        }
+        return createAction("DECLARE CURSOR", () -> {
+            if (!transaction.isOpen()) {
+                throw AustralisException.invalid("DECLARE needs an open transaction");
+            }
+            session.declareCursor(name, select);
+        });
+    }
+
+    /** Reads the tokens between DECLARE and the SELECT, and returns the cursor's name. */
+    private static String readCursorHeader(TokenCursor tokens) {
+        String name = TransactionState.readName(tokens, "a cursor name");
+        tokens.acceptTokens("NO", "SCROLL");
+        if (!tokens.acceptTokens("CURSOR", "FOR") && !tokens.acceptTokens("CURSOR", "WITHOUT", "HOLD", "FOR")) {
+            throw PostgresException.createUnsupportedError(
+                    "expected DECLARE name [NO SCROLL] CURSOR [WITHOUT HOLD] FOR SELECT");
+        }
+        return name;
+    }
+
+    private Command parseFetch(TokenCursor tokens) {
+        var _ = tokens.acceptTokens("FORWARD") || tokens.acceptTokens("NEXT");
+        long rowCount = tokens.acceptTokens("ALL") ? Long.MAX_VALUE : 1;
+        if (tokens.peekToken().kind() == Token.Kind.NUMBER) {
+            rowCount =
+                    (Long) Values.castText(DataType.BIGINT, tokens.readToken().text());
+        }
+        var _ = tokens.acceptTokens("FROM") || tokens.acceptTokens("IN");
+        String name = TransactionState.readName(tokens, "a cursor name");
+        if (!tokens.isAtEnd()) {
+            throw PostgresException.createUnsupportedError("expected FETCH [FORWARD] [count | ALL] FROM name");
+        }
+        Portal cursor = session.getCursor(name);
+        if (!cursor.isCursor()) {
+            throw AustralisException.invalid("the portal " + Values.quoteText(name) + " is not that of a SELECT");
+        }
+        return new Command.Fetch(cursor, rowCount);
     }
 
     private static Command createAction(String tag, Runnable action) {

@@ -57,6 +57,9 @@ final class DialectTranslator {
             Map.entry("pg_get_userbyid", "'australis'"),
             Map.entry("pg_table_is_visible", "TRUE"),
             Map.entry("pg_type_is_visible", "TRUE"),
+            Map.entry("pg_advisory_unlock_all", NULL_TEXT),
+            Map.entry("pg_collation_is_visible", "TRUE"),
+            Map.entry("pg_get_constraintdef", NULL_TEXT),
             Map.entry("pg_get_expr", NULL_TEXT),
             Map.entry("obj_description", NULL_TEXT),
             Map.entry("col_description", NULL_TEXT),
@@ -134,6 +137,14 @@ final class DialectTranslator {
         if (token.matches("SELECT")) {
             return translateEmptySelect(index);
         }
+        if (token.matches("CASE")) {
+            return translateCase(index);
+        }
+        if (isArrayComparison(index)) {
+            replaceTokens(index, index + 4, token.matches("=") ? "IN (" : "NOT IN (");
+            translateRange(index + 5, groupEnds[index + 4]);
+            return replaceTokens(groupEnds[index + 4], groupEnds[index + 2], ")");
+        }
         if (token.matches("LIKE") || token.matches("~~") || token.matches("!~~")) {
             return translateLike(index, index, token.matches("!~~"));
         }
@@ -145,10 +156,7 @@ final class DialectTranslator {
         if (token.kind() == Token.Kind.STRING
                 && matches(index + 1, "::")
                 && matches(skipCatalogName(index + 2), "regclass")) {
-            return replaceTokens(
-                    index,
-                    skipCatalogName(index + 2),
-                    "(SELECT MAX(oid) FROM pg_catalog.pg_class WHERE relname = " + quoteText(token.text()) + ")");
+            return replaceTokens(index, skipCatalogName(index + 2), formatRelationLookup(quoteText(token.text())));
         }
         if (token.kind() == Token.Kind.STRING
                 && matches(index + 1, "::")
@@ -171,6 +179,32 @@ final class DialectTranslator {
             return translateType(index);
         }
         return token.isIdentifier() ? translateName(index) : index;
+    }
+
+    /** Returns whether {@code = ANY (ARRAY[...])} or {@code <> ALL (ARRAY[...])} begins at {@code index}. */
+    private boolean isArrayComparison(int index) {
+        boolean isMembership = (matches(index, "=") && matches(index + 1, "ANY"))
+                || ((matches(index, "<>") || matches(index, "!=")) && matches(index + 1, "ALL"));
+        return isMembership
+                && matches(index + 2, "(")
+                && matches(index + 3, "ARRAY")
+                && matches(index + 4, "[")
+                && groupEnds[index + 4] + 1 == groupEnds[index + 2];
+    }
+
+    /** A CASE that guards only a subquery without rows is NULL. Its condition may have a correlated subquery, which would be refused. */
+    private int translateCase(int first) {
+        int last = findOperandEnd(first);
+        int index = first + 1;
+        while (index < last && !matches(index, "THEN")) {
+            index = groupEnds[index] + 1;
+        }
+        boolean isNull = matches(index + 1, "(")
+                && isEmptyInput(index + 1)
+                && groupEnds[index + 1] == last - 3
+                && matches(last - 2, "ELSE")
+                && matches(last - 1, "NULL");
+        return isNull ? replaceTokens(first, last, NULL_TEXT) : first;
     }
 
     /** The operator is the tokens from {@code first} to {@code last}. In PostgreSQL, a backslash is the default escape character. */
@@ -238,6 +272,11 @@ final class DialectTranslator {
         while (matches(last + 1, ".") && getToken(last + 2).isIdentifier()) {
             last += 2;
         }
+        // A table's alias is its name without the schema.
+        if (last == index + 4 && nameIndex > index) {
+            replaceTokens(index, index + 1, "");
+            return translateMatch(nameIndex, last);
+        }
         if (matches(index, "COLLATE")
                 && getToken(skipCatalogName(index + 1)).getLowerCaseText().matches("default|c")) {
             return replaceTokens(index, skipCatalogName(index + 1), "");
@@ -287,7 +326,13 @@ final class DialectTranslator {
                         ? replaceTokens(first, closeIndex, getSource(closeIndex - 1, closeIndex - 1))
                         : first;
             }
-            case "cast", "try_cast" -> castEnds.add(closeIndex);
+            case "cast", "try_cast" -> {
+                if (closeIndex == openIndex + 4 && matches(closeIndex - 1, "regclass")) {
+                    return replaceTokens(
+                            first, closeIndex, formatRelationLookup(getSource(openIndex + 1, openIndex + 1)));
+                }
+                castEnds.add(closeIndex);
+            }
             case "current_setting" -> {
                 String value = settings.apply(getToken(openIndex + 1).getLowerCaseText());
                 return replaceTokens(first, closeIndex, value == null ? NULL_TEXT : quoteText(value));
@@ -330,6 +375,10 @@ final class DialectTranslator {
         return first < openIndex - 1 ? replaceTokens(first, openIndex - 2, "") : first;
     }
 
+    private static String formatRelationLookup(String nameExpression) {
+        return "(SELECT MAX(oid) FROM pg_catalog.pg_class WHERE relname = " + nameExpression + ")";
+    }
+
     private static String formatTypeCases(Function<PostgresType, String> branchFormatter) {
         return Stream.of(PostgresType.values())
                 .map(branchFormatter)
@@ -359,7 +408,8 @@ final class DialectTranslator {
         List<String> items = new ArrayList<>();
         for (int index : indexes) {
             if (matches(index, ",") || matches(index, "FROM")) {
-                items.add("NULL"
+                // The names of the catalog's OID columns end in "id", and a join compares them with numbers.
+                items.add((getToken(index - 1).getLowerCaseText().endsWith("id") ? "CAST(NULL AS BIGINT)" : "NULL")
                         + (getToken(index - 1).isIdentifier()
                                 ? " AS \"" + getToken(index - 1).text().replace("\"", "\"\"") + "\""
                                 : ""));
@@ -374,18 +424,20 @@ final class DialectTranslator {
                 "SELECT " + String.join(", ", items) + " FROM (SELECT 1) WHERE FALSE");
     }
 
-    /** An aggregate has a row even without input, and the columns of {@code *} are unknown. */
+    /** An aggregate without GROUP BY has a row even without input, and the columns of {@code *} are unknown. */
     private boolean isEmptySelect(int first) {
         boolean isInFrom = false;
         boolean isEmpty = false;
-        for (int index : listOuterTokens(first)) {
-            if (AggregateFunctions.isAggregate(getToken(index).getUpperCaseText())
+        List<Integer> indexes = listOuterTokens(first);
+        boolean isGrouped = indexes.stream().anyMatch(index -> matches(index, "GROUP") && matches(index + 1, "BY"));
+        for (int index : indexes) {
+            if ((!isGrouped && AggregateFunctions.isAggregate(getToken(index).getUpperCaseText()))
                     || matches(index, "*")
                     || matches(index, "RIGHT")
                     || matches(index, "FULL")) {
                 return false;
             }
-            isInFrom |= matches(index, "FROM");
+            isInFrom = matches(index, "FROM") || (isInFrom && !matches(index, "BY"));
             boolean precedesInnerInput = matches(index, "FROM")
                     || matches(index, ",")
                     || (matches(index, "JOIN") && !matches(index - 1, "LEFT") && !matches(index - 1, "OUTER"));

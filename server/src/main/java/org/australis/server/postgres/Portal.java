@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
+import org.australis.catalog.CatalogSnapshot;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Futures;
@@ -25,6 +26,7 @@ final class Portal implements AutoCloseable {
     private final AtomicReference<@Nullable Batch> heldRows = new AtomicReference<>(Batch.EMPTY);
 
     private int rowIndex;
+    private long fetchedRowCount;
     private boolean isFinished;
 
     /** {@code isBinary} tests the format of a result column. */
@@ -50,6 +52,16 @@ final class Portal implements AutoCloseable {
         return cursor != null ? 0 : Objects.requireNonNull(heldRows.get()).estimateBytes();
     }
 
+    /** Returns the catalog of a SELECT that has not begun, or null. */
+    @Nullable
+    CatalogSnapshot findCatalog() {
+        return command instanceof Command.Select select ? select.select().snapshot() : null;
+    }
+
+    boolean isCursor() {
+        return cursor != null || command instanceof Command.Select;
+    }
+
     boolean isBinaryColumn(int column) {
         return isBinary.test(column);
     }
@@ -73,6 +85,27 @@ final class Portal implements AutoCloseable {
             }
             return;
         }
+        if (command instanceof Command.Fetch fetch) {
+            long limit = Math.min(maxRowCount, fetch.rowCount() - fetchedRowCount);
+            long rowCount = fetch.cursor().sendRows(sender, limit, cancellation, isBinary);
+            fetchedRowCount += rowCount;
+            sendOutcome(sender, rowCount < limit || fetchedRowCount == fetch.rowCount(), "FETCH " + rowCount);
+        } else {
+            long rowCount = sendRows(sender, maxRowCount, cancellation, isBinary);
+            sendOutcome(sender, isFinished, "SELECT " + rowCount);
+        }
+    }
+
+    private static void sendOutcome(MessageSender sender, boolean isComplete, String tag) {
+        if (isComplete) {
+            sender.sendStrings('C', tag);
+        } else {
+            sender.sendMessage('s');
+        }
+    }
+
+    private long sendRows(
+            MessageSender sender, long maxRowCount, CompletableFuture<?> cancellation, IntPredicate isBinaryResult) {
         if (command instanceof Command.Select select) {
             cursor = select.select().openCursor();
             cursor.addCancellationListener(_ -> heldRows.set(null));
@@ -93,15 +126,11 @@ final class Portal implements AutoCloseable {
                 break;
             }
             if (!sender.trySendRow(
-                    Objects.requireNonNull(schema), rows, rowIndex++, isBinary, () -> heldRows.get() != null)) {
+                    Objects.requireNonNull(schema), rows, rowIndex++, isBinaryResult, () -> heldRows.get() != null)) {
                 rows = null;
             }
         }
-        if (isFinished) {
-            sender.sendStrings('C', "SELECT " + rowCount);
-        } else {
-            sender.sendMessage('s');
-        }
+        return rowCount;
     }
 
     @Override

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.australis.catalog.CatalogSnapshot;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.schema.Schema;
@@ -18,7 +20,6 @@ import org.australis.core.value.Values;
 import org.australis.engine.plan.Expression;
 import org.australis.protocol.security.Principal;
 import org.australis.server.api.LocalNode;
-import org.australis.server.select.PostgresType;
 import org.australis.sql.syntax.SqlText;
 import org.australis.sql.syntax.TokenCursor;
 import org.australis.transport.MemoryBudget;
@@ -53,7 +54,9 @@ final class PostgresSession {
 
     private static final class OpenPortal {
         final Portal portal;
-        final PreparedStatement statement;
+        /** Null for a cursor. */
+        final @Nullable PreparedStatement statement;
+
         final MemoryBudget.Reservation reservation;
         final long textBytes;
         /** Whether the client is known to decode the rows by their own columns. */
@@ -63,7 +66,11 @@ final class PostgresSession {
         @Nullable
         Long catalogVersion;
 
-        OpenPortal(Portal portal, PreparedStatement statement, MemoryBudget.Reservation reservation, long textBytes) {
+        OpenPortal(
+                Portal portal,
+                @Nullable PreparedStatement statement,
+                MemoryBudget.Reservation reservation,
+                long textBytes) {
             this.textBytes = textBytes;
             this.portal = portal;
             this.statement = statement;
@@ -212,7 +219,7 @@ final class PostgresSession {
             case 'E' -> {
                 OpenPortal open = getEntry(portals, "portal", message.readString());
                 int maxRowCount = message.readInt();
-                if (!open.hasKnownColumns) {
+                if (!open.hasKnownColumns && open.statement != null) {
                     open.statement.requireDescribedColumns(open.portal, parser);
                     open.hasKnownColumns = true;
                 }
@@ -278,15 +285,18 @@ final class PostgresSession {
     private void describeStatement(String name) {
         PreparedStatement statement = getEntry(statements, "prepared statement", name);
         Schema schema = statement.describeColumns(parser);
+        List<Integer> oids = statement.resolveParameterOids(parser);
         sender.sendMessage('t', body -> {
-            body.writeShort(statement.getParameterOids().size());
-            statement.getParameterOids().forEach(oid -> body.writeInt(oid == 0 ? PostgresType.TEXT.getOid() : oid));
+            body.writeShort(oids.size());
+            oids.forEach(body::writeInt);
         });
         sender.sendRowDescription(schema, _ -> false);
     }
 
     private void describePortal(OpenPortal open) {
-        open.statement.recordPortalColumns(open.portal.findSchema());
+        if (open.statement != null) {
+            open.statement.recordPortalColumns(open.portal.findSchema());
+        }
         open.hasKnownColumns = true;
         open.portal.describe(sender);
     }
@@ -296,32 +306,63 @@ final class PostgresSession {
         PreparedStatement statement = getEntry(statements, "prepared statement", message.readString());
         closePortal(requireNewName(portals, "portal", name));
         long textBytes = ENTRY_OVERHEAD_BYTES + 16L * message.body().capacity() + statement.estimateBoundBytes();
+        List<Integer> oids = statement.resolveParameterOids(parser);
+        addPortal(name, statement, textBytes, () -> {
+            Command command = parser.parseCommand(statement.getText(), readParameters(message, statement, oids));
+            Schema schema = command.findSchema();
+            return new Portal(
+                    command, parseFormats(message.readList(message::readCount), schema == null ? 0 : schema.size()));
+        });
+        sender.sendMessage('2');
+    }
+
+    /** A cursor is a portal that SQL has named. */
+    void declareCursor(String name, Command.Select select) {
+        addPortal(
+                requireNewName(portals, "cursor", name),
+                null,
+                ENTRY_OVERHEAD_BYTES,
+                () -> new Portal(select, _ -> false));
+    }
+
+    Portal getCursor(String name) {
+        return getEntry(portals, "cursor", name).portal;
+    }
+
+    /** Closes the cursors, or only the one with {@code name} unless that is null. */
+    void closeCursors(@Nullable String name) {
+        if (name != null) {
+            Portal _ = getCursor(name);
+        }
+        List.copyOf(portals.keySet()).stream()
+                .filter(key -> name == null ? !key.isEmpty() : key.equals(name))
+                .forEach(this::closePortal);
+    }
+
+    private void addPortal(
+            String name, @Nullable PreparedStatement statement, long textBytes, Supplier<Portal> binder) {
         MemoryBudget.Reservation reservation = budget.reserveBytes(textBytes);
         try {
-            Command command =
-                    parser.parseCommand(statement.getText(), readParameters(message, statement.getParameterOids()));
-            Schema schema = command.findSchema();
-            IntPredicate isBinary =
-                    parseFormats(message.readList(message::readCount), schema == null ? 0 : schema.size());
-            OpenPortal open = new OpenPortal(new Portal(command, isBinary), statement, reservation, textBytes);
+            OpenPortal open = new OpenPortal(binder.get(), statement, reservation, textBytes);
             resizeReservation(open);
-            if (command instanceof Command.Select select) {
-                catalogs.retainVersion(select.select().snapshot());
-                open.catalogVersion = select.select().snapshot().getVersion();
+            CatalogSnapshot snapshot = open.portal.findCatalog();
+            if (snapshot != null) {
+                catalogs.retainVersion(snapshot);
+                open.catalogVersion = snapshot.getVersion();
             }
             portals.put(name, open);
         } catch (RuntimeException exception) {
             reservation.close();
             throw exception;
         }
-        sender.sendMessage('2');
     }
 
     private void resizeReservation(OpenPortal open) {
         open.reservation.resize(Math.max(open.textBytes, Math.min(open.portal.estimateBytes(), maxPortalBytes)));
     }
 
-    private static List<Expression.Literal> readParameters(FrontendMessage message, List<Integer> oids) {
+    private static List<Expression.Literal> readParameters(
+            FrontendMessage message, PreparedStatement statement, List<Integer> oids) {
         IntPredicate isBinary = parseFormats(message.readList(message::readCount), oids.size());
         List<Optional<ByteBuffer>> values = message.readList(message::readValue);
         if (values.size() != oids.size()) {
@@ -331,7 +372,11 @@ final class PostgresSession {
         List<Expression.Literal> parameters = new ArrayList<>();
         for (int index = 0; index < oids.size(); index++) {
             try {
-                parameters.add(ValueCodec.readParameter(oids.get(index), values.get(index), isBinary.test(index)));
+                parameters.add(
+                        statement.hasDeclaredType(index)
+                                ? ValueCodec.readParameter(oids.get(index), values.get(index), isBinary.test(index))
+                                : ValueCodec.readInferredParameter(
+                                        oids.get(index), values.get(index), isBinary.test(index)));
             } catch (AustralisException error) {
                 throw new AustralisException(
                         error.code(), "parameter $" + (index + 1) + ": " + error.getMessage(), error);

@@ -20,7 +20,12 @@ final class PreparedStatement implements AutoCloseable {
     private static final int DESCRIBED_COLUMN_BYTES = 128;
 
     private final SqlText text;
-    private final List<Integer> parameterOids;
+    /** They are 0 where the client has declared no type. */
+    private final List<Integer> declaredOids;
+
+    /** Null until they are needed. A client that has been told them keeps using them, so they never change. */
+    private @Nullable List<Integer> parameterOids;
+
     private final MemoryBudget budget;
     private final long textBytes;
     private final MemoryBudget.Reservation reservation;
@@ -30,9 +35,9 @@ final class PreparedStatement implements AutoCloseable {
 
     private boolean isClosed;
 
-    PreparedStatement(SqlText text, List<Integer> parameterOids, MemoryBudget budget, long textBytes) {
+    PreparedStatement(SqlText text, List<Integer> declaredOids, MemoryBudget budget, long textBytes) {
         this.text = text;
-        this.parameterOids = parameterOids;
+        this.declaredOids = declaredOids;
         this.budget = budget;
         this.textBytes = textBytes;
         reservation = budget.reserveBytes(textBytes);
@@ -50,8 +55,17 @@ final class PreparedStatement implements AutoCloseable {
         return text;
     }
 
-    List<Integer> getParameterOids() {
+    List<Integer> resolveParameterOids(CommandParser parser) {
+        if (parameterOids == null) {
+            try (MemoryBudget.Reservation _ = budget.reserveBytes(estimateBoundBytes())) {
+                parameterOids = declaredOids.contains(0) ? parser.inferParameterOids(text, declaredOids) : declaredOids;
+            }
+        }
         return parameterOids;
+    }
+
+    boolean hasDeclaredType(int parameterIndex) {
+        return declaredOids.get(parameterIndex) != 0;
     }
 
     /** Answers Describe Statement. Returns null for a statement without rows. */
@@ -92,10 +106,11 @@ final class PreparedStatement implements AutoCloseable {
     }
 
     private @Nullable Schema deriveColumns(CommandParser parser) {
+        List<Integer> oids = resolveParameterOids(parser);
         try (MemoryBudget.Reservation _ = budget.reserveBytes(estimateBoundBytes())) {
             return parser.describeColumns(
                     text,
-                    parameterOids.stream()
+                    oids.stream()
                             .map(oid -> ValueCodec.readParameter(oid, Optional.empty(), false))
                             .toList());
         }

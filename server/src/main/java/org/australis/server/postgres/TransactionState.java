@@ -62,7 +62,7 @@ final class TransactionState {
         int keptCount = changeCount;
         if (tokens.acceptTokens("TO")) {
             tokens.acceptTokens("SAVEPOINT");
-            keptCount -= readSavepointName(tokens).equals(savepointName) ? savepointChangeCount : 0;
+            keptCount -= readName(tokens, "a savepoint name").equals(savepointName) ? savepointChangeCount : 0;
         } else {
             commitTransaction(tokens);
         }
@@ -74,7 +74,7 @@ final class TransactionState {
 
     /** {@code tokens} follow SAVEPOINT. */
     void setSavepoint(TokenCursor tokens) {
-        savepointName = readSavepointName(tokens);
+        savepointName = readName(tokens, "a savepoint name");
         savepointChangeCount = changeCount;
     }
 
@@ -137,8 +137,9 @@ final class TransactionState {
         return result;
     }
 
-    private static String readSavepointName(TokenCursor tokens) {
-        Token name = tokens.readIdentifier("a savepoint name");
+    /** Reads the name of a savepoint or a cursor. */
+    static String readName(TokenCursor tokens, String description) {
+        Token name = tokens.readIdentifier(description);
         return name.kind() == Token.Kind.WORD ? name.getLowerCaseText() : name.text();
     }
 

@@ -33,6 +33,7 @@ import org.australis.core.wire.Json;
 import org.australis.engine.plan.Expression;
 import org.australis.server.select.PostgresType;
 import org.australis.sql.logical.Literals;
+import org.australis.sql.logical.Types;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's text and binary forms of values. Its timestamps and intervals have microseconds, so further digits are dropped. */
@@ -109,6 +110,22 @@ final class ValueCodec {
         return Literals.parseLiteral(text, type == PostgresType.NUMERIC ? deriveNumericType(text) : dataType);
     }
 
+    /** Like {@link #readParameter}, for a type that the client has not declared. Text that is no value of it is read as a literal would be, such as 2.5 beside an INT. */
+    static Expression.Literal readInferredParameter(int oid, Optional<ByteBuffer> bytes, boolean isBinary) {
+        if (isBinary) {
+            return readParameter(oid, bytes, true);
+        }
+        boolean isNumber = Types.isNumeric(getDataType(PostgresType.findByOid(oid)));
+        for (int candidate : isNumber ? List.of(oid, PostgresType.NUMERIC.getOid()) : List.of(oid)) {
+            try {
+                return readParameter(candidate, bytes.map(ByteBuffer::duplicate), false);
+            } catch (AustralisException _) {
+                // If it fits no type, the binding reports that with the position of the parameter.
+            }
+        }
+        return readParameter(0, bytes, false);
+    }
+
     /** Returns the DECIMAL that has the digits of {@code text}, or DOUBLE if none has. */
     static DataType deriveNumericType(String text) {
         BigDecimal number = NumberParser.parseDecimal(text, "NUMERIC");
@@ -119,7 +136,7 @@ final class ValueCodec {
                 : new DataType(DataType.Kind.DECIMAL, precision, scale, false);
     }
 
-    private static DataType getDataType(@Nullable PostgresType type) {
+    static DataType getDataType(@Nullable PostgresType type) {
         return switch (type) {
             case BOOL -> DataType.BOOLEAN;
             case INT2, INT4 -> DataType.INT;

@@ -13,12 +13,14 @@ import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
+import org.australis.core.schema.DataType;
 import org.australis.core.schema.Schema;
 import org.australis.engine.plan.Expression;
 import org.australis.node.select.StoredData;
 import org.australis.protocol.security.Permission;
 import org.australis.protocol.security.Principal;
 import org.australis.runtime.ProcessEnvironment;
+import org.australis.sql.bind.ParameterInference;
 import org.australis.sql.oneshot.Execution;
 import org.australis.sql.oneshot.OneShotQuery;
 import org.australis.sql.syntax.SqlText;
@@ -61,14 +63,7 @@ public final class SelectService implements AutoCloseable {
 
     /** Checks one SELECT or DESCRIBE, and that {@code principal} may read what it names. It blocks. */
     public PreparedSelect prepareSelect(Principal principal, SqlText text, List<Expression.Literal> parameters) {
-        principal.requirePermission(Permission.READ, "SELECT");
-        StoredData.CatalogRead read;
-        try {
-            read = process.submit(storedData::readCatalog).join();
-        } catch (CompletionException exception) {
-            throw Futures.unwrapError(exception);
-        }
-        endpoint.authenticator().requireValidToken(principal.tokenHash());
+        StoredData.CatalogRead read = readCatalog(principal);
         // A cursor or portal can outlive many loads of reference tables, so it keeps only those that it reads.
         SelectCatalog catalog = new SelectCatalog(read.snapshot().retainEntries(ReferenceTableEntry.KIND, List.of()));
         TokenCursor tokens = new TokenCursor(text);
@@ -90,6 +85,18 @@ public final class SelectService implements AutoCloseable {
                 () -> startQuery(query, catalog, usedRead));
     }
 
+    /** Like {@link ParameterInference#inferTypes}. It blocks. */
+    public List<@Nullable DataType> inferParameterTypes(
+            Principal principal, SqlText text, List<@Nullable DataType> declaredTypes) {
+        SelectCatalog catalog = new SelectCatalog(readCatalog(principal).snapshot());
+        bindPermits.acquireUninterruptibly();
+        try {
+            return ParameterInference.inferTypes(text, catalog, declaredTypes);
+        } finally {
+            bindPermits.release();
+        }
+    }
+
     /** Returns how many SELECTs are running or waiting for their turn. */
     public int countRunningSelects() {
         return cursors.size();
@@ -99,6 +106,18 @@ public final class SelectService implements AutoCloseable {
     public void close() {
         cursors.forEach(cursor ->
                 cursor.cancel(new AustralisException(AustralisException.Code.UNAVAILABLE, "the node is stopping")));
+    }
+
+    private StoredData.CatalogRead readCatalog(Principal principal) {
+        principal.requirePermission(Permission.READ, "SELECT");
+        StoredData.CatalogRead read;
+        try {
+            read = process.submit(storedData::readCatalog).join();
+        } catch (CompletionException exception) {
+            throw Futures.unwrapError(exception);
+        }
+        endpoint.authenticator().requireValidToken(principal.tokenHash());
+        return read;
     }
 
     private OneShotQuery bindQuery(SqlText text, SelectCatalog catalog, List<Expression.Literal> parameters) {

@@ -44,10 +44,12 @@ public final class SystemTables {
             "pg_attrdef",
             "pg_collation",
             "pg_constraint",
+            "pg_cursors",
             "pg_enum",
             "pg_extension",
             "pg_index",
             "pg_inherits",
+            "pg_opclass",
             "pg_policy",
             "pg_proc",
             "pg_publication",
@@ -96,7 +98,7 @@ public final class SystemTables {
                     defineTable(
                             "pg_catalog.pg_class",
                             "oid BIGINT, relname TEXT, relnamespace BIGINT, relkind TEXT, relowner BIGINT, relpersistence TEXT, relreplident TEXT, relam BIGINT, reltablespace BIGINT, reloftype BIGINT, reltoastrelid BIGINT, relchecks INT,"
-                                    + " relhasindex BOOL, relhasrules BOOL, relhastriggers BOOL, relrowsecurity BOOL, relforcerowsecurity BOOL, relispartition BOOL",
+                                    + " relhasindex BOOL, relhasrules BOOL, relhastriggers BOOL, relrowsecurity BOOL, relforcerowsecurity BOOL, relispartition BOOL, reloptions TEXT",
                             catalog -> listRelations(catalog)
                                     .map(relation -> createRow(
                                             relation.computeOid(),
@@ -125,7 +127,7 @@ public final class SystemTables {
                                             ""))),
                     defineTable(
                             "pg_catalog.pg_type",
-                            "oid BIGINT, typname TEXT, typnamespace BIGINT, typlen INT, typtype TEXT, typtypmod INT, typdelim TEXT, typbasetype BIGINT, typelem BIGINT, typarray BIGINT, typrelid BIGINT, typcollation BIGINT, typnotnull BOOL, typinput TEXT",
+                            "oid BIGINT, typname TEXT, typnamespace BIGINT, typlen INT, typtype TEXT, typtypmod INT, typdelim TEXT, typbasetype BIGINT, typelem BIGINT, typarray BIGINT, typrelid BIGINT, typcollation BIGINT, typnotnull BOOL, typinput TEXT, typdefault TEXT",
                             _ -> Stream.of(PostgresType.values())
                                     .map(type -> createRow(
                                             type.getOid(),
@@ -145,6 +147,15 @@ public final class SystemTables {
                             _ -> Stream.of(
                                     createRow("max_index_keys", "32"),
                                     createRow("default_transaction_isolation", "read committed"))),
+                    defineTable(
+                            "pg_catalog.pg_constraint",
+                            "oid BIGINT, conname TEXT, contype TEXT, conrelid BIGINT, confrelid BIGINT, conindid BIGINT, contypid BIGINT",
+                            _ -> Stream.empty()),
+                    defineTable(
+                            "pg_catalog.pg_collation",
+                            "oid BIGINT, collname TEXT, collnamespace BIGINT",
+                            _ -> Stream.empty()),
+                    defineTable("pg_catalog.pg_tablespace", "oid BIGINT, spcname TEXT", _ -> Stream.empty()),
                     defineTable("pg_catalog.pg_am", "oid BIGINT, amname TEXT", _ -> Stream.empty()),
                     defineTable("pg_catalog.pg_attrdef", "adrelid BIGINT, adnum INT, adbin TEXT", _ -> Stream.empty()),
                     defineTable(

@@ -40,6 +40,9 @@ final class ConstantBinder implements SyntaxTree.ExpressionExtension {
 
     @Override
     public @Nullable Expression tryBind(SqlNode node, Function<SqlNode, Expression> operandBinder) {
+        if (context.inference() != null && node instanceof SqlCall call) {
+            context.inference().visitCall(queries.tree(), call, operandBinder);
+        }
         return switch (node) {
             case SqlDynamicParam parameter -> bindParameter(parameter);
             case SqlIdentifier name
@@ -61,6 +64,9 @@ final class ConstantBinder implements SyntaxTree.ExpressionExtension {
 
     private Expression bindParameter(SqlDynamicParam parameter) {
         int number = queries.tree().getParameterNumber(parameter);
+        if (context.inference() != null) {
+            return context.inference().createPlaceholder(number - 1);
+        }
         if (number < 1 || number > context.parameters().size()) {
             throw queries.tree().createError(parameter, "parameter $" + number + " has no value");
         }
