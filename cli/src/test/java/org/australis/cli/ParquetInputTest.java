@@ -70,6 +70,43 @@ encode('abc')                                | VARCHAR        | abc
     }
 
     @Test
+    void setReadsElementsOfListsAsInJson() throws Exception {
+        String rows =
+                "SELECT TIMESTAMP '2027-01-01' + to_milliseconds(i) AS ts, CASE WHEN i % 7 <> 0 THEN list_transform(range(i % 5), lambda x: nullif(x + i, 13)) END AS ids,"
+                        + " [{'tag': 'a' || i}] AS hits FROM range(20000) r(i)";
+        String table = "(ts TIMESTAMP(6), first INT, third INT, tag VARCHAR)";
+        String expected = runTable(
+                        table,
+                        writeFile(
+                                "SELECT ts, ids[1] AS first, ids[3] AS third, hits[1].tag AS tag FROM (" + rows + ")",
+                                "FORMAT csv"))
+                .assertSuccess()
+                .output();
+        for (String format : List.of("parquet", "json")) {
+            assertThat(runTable(
+                                    table + " WITH (set = 'third = ids[3], first = ids[1], tag = hits[1].tag')",
+                                    writeFile(rows, "FORMAT " + format))
+                            .assertSuccess()
+                            .output())
+                    .isEqualTo(expected);
+        }
+    }
+
+    /** The option null makes the reader convert each value by itself. */
+    @Test
+    void wholeColumnsConvertLikeSingleValues() throws Exception {
+        Path file = writeFile("""
+                SELECT TIMESTAMP '1969-12-31' + to_seconds(i * 1000) AS ts, CASE WHEN i % 3 <> 0 THEN make_timestamp_ns(CAST(hash(i) % 99999999 AS BIGINT) * 1000000) END AS other,
+                  CAST(hash(i) % 9999 AS BIGINT) - 5000 AS narrow, CAST(nullif(i % 9, 0) - 4 AS INT) AS wide, CAST(i / 7 AS FLOAT) AS single, CAST(i / 7 AS FLOAT) AS widened,
+                  nullif(i % 3, 0) = 1 AS flag, 'a' || nullif(i % 4, 0) AS name FROM range(20000) r(i)""", "FORMAT parquet, ROW_GROUP_SIZE 9000");
+        String table =
+                "(ts TIMESTAMP(6), other TIMESTAMP(3), narrow INT, wide BIGINT, single REAL, widened DOUBLE, flag BOOLEAN, name VARCHAR) WITH (time_column = 'ts'";
+        assertThat(runTable(table + ")", file).assertSuccess().output())
+                .hasLineCount(20_001)
+                .isEqualTo(runTable(table + ", null = 'absent')", file).output());
+    }
+
+    @Test
     void errorsNameTheirCause() throws Exception {
         Path file = writeFile(ROWS, "FORMAT parquet");
         runTable("(ts TIMESTAMP(6), n INT NOT NULL)", file).assertFailure("line 1, column 'n'", "NOT NULL");

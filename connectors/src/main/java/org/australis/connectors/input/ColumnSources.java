@@ -2,9 +2,7 @@ package org.australis.connectors.input;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
@@ -70,12 +68,8 @@ final class ColumnSources {
 
     /** An assignment that only renames an id gets the checks of a field, which a CAST lacks. */
     private void readRenamedInteger(int column, String columnName, FieldNames names) {
-        String text = Objects.requireNonNull(rules.layout().assignments().get(columnName.toLowerCase(Locale.ROOT)))
-                .text()
-                .strip();
-        int field = text.matches("[\\p{L}_][\\w.]*|\"[^\"]+\"") && !text.equalsIgnoreCase("null")
-                ? names.findIndex(text.replace("\"", ""))
-                : -1;
+        String sourceField = rules.layout().findSourceField(columnName);
+        int field = sourceField == null ? -1 : names.findIndex(sourceField);
         if (field >= 0 && Types.isInteger(types[column]) && findColumnType(field) == null) {
             fieldIndexes[column] = field;
             expressionIndexes[column] = -1;

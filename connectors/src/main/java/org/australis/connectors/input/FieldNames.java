@@ -114,6 +114,45 @@ final class FieldNames {
         return names.stream().filter(name -> referenced.findIndex(name) >= 0).toList();
     }
 
+    /** Replaces each path with a subscript, such as {@code errors[1]}, by the quoted name of that field, {@code "errors.1"}. */
+    static SqlText replaceSubscripts(SqlText expression) {
+        StringBuilder result = new StringBuilder();
+        int copiedOffset = 0;
+        for (TokenCursor cursor = new TokenCursor(expression); !cursor.isAtEnd(); ) {
+            Token first = cursor.readToken();
+            Token last = first;
+            StringBuilder path = new StringBuilder(first.text());
+            boolean hasSubscript = false;
+            while (first.isIdentifier()) {
+                if (cursor.acceptTokens(".")) {
+                    last = cursor.readToken();
+                    path.append('.').append(last.text());
+                } else if (cursor.acceptTokens("[")) {
+                    Token index = cursor.readToken();
+                    last = cursor.readToken();
+                    if (index.kind() != Token.Kind.NUMBER
+                            || !index.text().matches("[1-9]\\d{0,8}")
+                            || !last.matches("]")) {
+                        throw index.position()
+                                .createError("a subscript must be a constant integer, from 1 for the first element");
+                    }
+                    path.append('.').append(index.text());
+                    hasSubscript = true;
+                } else {
+                    break;
+                }
+            }
+            if (hasSubscript) {
+                result.append(expression.text(), copiedOffset, first.startOffset())
+                        .append('"')
+                        .append(path.toString().replace("\"", "\"\""))
+                        .append('"');
+                copiedOffset = last.endOffset();
+            }
+        }
+        return new SqlText(result + expression.text().substring(copiedOffset), expression.start());
+    }
+
     /** A path such as {@code candidate.ra} is one identifier. Keywords and function names are listed too. */
     private static List<String> listIdentifiers(InputLayout layout) {
         List<String> identifiers = new ArrayList<>();

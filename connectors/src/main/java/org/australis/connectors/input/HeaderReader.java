@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class HeaderReader {
     private static final int MAX_TITLE_LINE_COUNT = 100;
     private static final int MAX_LOOKAHEAD_LINE_COUNT = 2000;
-    private static final String AVRO_MAGIC = "Obj\1";
 
     private final Input input;
     private final TableDefinition table;
@@ -60,10 +59,10 @@ final class HeaderReader {
             if (mayContinueInput && !layout.isComment(text) && trySkipLineBeforeObject(line, lines)) {
                 continue;
             }
-            if (text.startsWith(AVRO_MAGIC)) {
+            if (text.startsWith(AvroContainer.MAGIC)) {
                 throw input.createError(
                         line.lineNumber(),
-                        "the file is Avro, which is not supported; convert it to JSON Lines or Parquet");
+                        "the file is Avro, which can be read only from a regular file that is named, or from Kafka");
             }
             if (text.indexOf('\0') >= 0) {
                 throw input.createError(

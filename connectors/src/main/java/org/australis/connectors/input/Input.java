@@ -1,6 +1,5 @@
 package org.australis.connectors.input;
 
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -54,15 +53,9 @@ public record Input(String name, String filename, Content content, Framing frami
         void readChunks(Input input, InputContext context) throws IOException;
     }
 
-    /** A file that begins with Parquet's magic number is Parquet, and any other is text. */
+    /** The content selects the format: Parquet, Avro or text. The last two may be compressed. */
     public static Input fromFile(Path path) {
-        return fromPath(path, (input, context) -> {
-            if (ParquetInput.isParquetFile(path)) {
-                ParquetInput.readFile(path, input, context);
-            } else {
-                context.readText(input, new FileInputStream(path.toFile()));
-            }
-        });
+        return fromPath(path, (input, context) -> FileReaders.readFile(path, input, context));
     }
 
     public static Input fromStandardInput(InputStream stream) {

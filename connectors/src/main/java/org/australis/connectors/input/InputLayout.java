@@ -47,6 +47,7 @@ public record InputLayout(
         Stream.of(table.options().get("set"), overrides.get("set"))
                 .filter(Objects::nonNull)
                 .forEach(text -> assignments.putAll(StatementParser.parseAssignments(text)));
+        assignments.replaceAll((_, expression) -> FieldNames.replaceSubscripts(expression));
         assignments.forEach((column, expression) -> {
             if (table.schema().indexOf(column) < 0) {
                 throw expression.start().createError("table '" + table.name() + "' has no column '" + column + "'");
@@ -92,6 +93,19 @@ public record InputLayout(
 
     boolean isRecord(String line) {
         return !line.isBlank() && !isComment(line);
+    }
+
+    /** Returns the name of the field whose value a column gets unchanged, or null if an expression computes it. */
+    @Nullable
+    String findSourceField(String column) {
+        SqlText expression = assignments.get(column.toLowerCase(Locale.ROOT));
+        if (expression == null) {
+            return column;
+        }
+        String text = expression.text().strip();
+        return text.matches("[\\p{L}_][\\w.]*|\"[^\"]+\"") && !text.equalsIgnoreCase("null")
+                ? text.replace("\"", "")
+                : null;
     }
 
     boolean isAssigned(String column) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One JSON object per line. An absent key is NULL, and an unknown key is ignored. An object that has both is refused,
  * since the key may be a misspelling, unless the {@code columns} option lists the keys to read. The key of a
- * nested member is its path, such as {@code candidate.ra}.
+ * nested member is its path, such as {@code candidate.ra}, in which an element of an array has its number from 1.
  */
 final class JsonLinesFormat implements RecordFormat {
     static final JsonFactory JSON = JsonFactory.builder()
@@ -56,8 +56,8 @@ final class JsonLinesFormat implements RecordFormat {
         List<String> keys = listKeys(firstRecord);
         removeOtherSpellings(keys, referencedNames);
         keys.addAll(absentKeys);
-        for (String nullKey : listKeys(firstRecord, Objects::isNull)) {
-            String prefix = FieldNames.normalizeName(nullKey) + ".";
+        for (String parentKey : listKeys(firstRecord, JsonLinesFormat::mayLackMembers)) {
+            String prefix = FieldNames.normalizeName(parentKey) + ".";
             referencedNames.stream()
                     .filter(name -> FieldNames.normalizeName(name).startsWith(prefix))
                     .filter(name -> keys.stream()
@@ -135,7 +135,7 @@ final class JsonLinesFormat implements RecordFormat {
         List<String> unknownKeys = new ArrayList<>();
         readObject(text, (key, value) -> {
             int index = findField(key);
-            if (value == null && isParent(key)) {
+            if (mayLackMembers(value) && isParent(key)) {
                 String prefix = FieldNames.normalizeName(key) + ".";
                 for (int field = 0; field < present.length; field++) {
                     present[field] |=
@@ -143,7 +143,10 @@ final class JsonLinesFormat implements RecordFormat {
                 }
             }
             if (index < 0) {
-                if (!isParent(key) || (value != null && !value.startsWith("{"))) {
+                if (isParent(key)
+                        ? !mayLackMembers(value)
+                                && !Objects.requireNonNull(value).startsWith("{")
+                        : !isElement(key)) {
                     unknownKeys.add(key);
                 }
             } else if (keys[index] != null) {
@@ -161,6 +164,16 @@ final class JsonLinesFormat implements RecordFormat {
                     + "; correct the key, or list the keys to read in the columns option");
         }
         return values;
+    }
+
+    /** The members of null, and the elements beyond the end of an array, are NULL. */
+    private static boolean mayLackMembers(@Nullable String value) {
+        return value == null || value.startsWith("[");
+    }
+
+    private static boolean isElement(String path) {
+        int start = path.lastIndexOf('.') + 1;
+        return start > 0 && path.chars().skip(start).allMatch(Character::isDigit);
     }
 
     /** Returns an absent field of which an unknown key may be a misspelling, or -1. */
@@ -264,12 +277,13 @@ final class JsonLinesFormat implements RecordFormat {
     private void readMembers(
             JsonParser parser, String text, String prefix, BiConsumer<String, @Nullable String> consumer)
             throws IOException {
-        for (String key; (key = parser.nextFieldName()) != null; ) {
-            String path = prefix.concat(key);
-            JsonToken token = parser.nextToken();
+        boolean isArray = parser.currentToken() == JsonToken.START_ARRAY;
+        for (int index = 1; !parser.nextToken().isStructEnd(); index++) {
+            String path = prefix.concat(isArray ? String.valueOf(index) : parser.currentName());
+            JsonToken token = isArray ? parser.currentToken() : parser.nextToken();
             if (token.isStructStart()) {
                 int start = (int) parser.currentTokenLocation().getCharOffset();
-                if (token == JsonToken.START_OBJECT && isParent(path)) {
+                if (isParent(path)) {
                     readMembers(parser, text, path + ".", consumer);
                 } else {
                     parser.skipChildren();

@@ -106,10 +106,10 @@ final class JsonScanner implements BlockScanner {
                     return nested;
                 }
                 outcome = nested == Outcome.UNKNOWN_KEY ? nested : outcome;
-            } else if (field < 0) {
+            } else if (field < 0 && !(member.isParent() && token == JsonToken.START_ARRAY)) {
                 outcome = Outcome.UNKNOWN_KEY;
                 parser.skipChildren();
-            } else if (present[field] || token.isStructStart()) {
+            } else if (token.isStructStart() || present[field]) {
                 return Outcome.UNSUPPORTED;
             } else {
                 present[field] = true;

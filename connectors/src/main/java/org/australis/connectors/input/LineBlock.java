@@ -1,6 +1,7 @@
 package org.australis.connectors.input;
 
 import java.util.AbstractList;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /** Consecutive lines of an input, each of which is a whole record. A line is decoded only when it is read as text. */
@@ -14,6 +15,20 @@ final class LineBlock extends AbstractList<TextRecord> {
         this.bytes = bytes;
         this.starts = starts;
         this.lineNumbers = lineNumbers;
+    }
+
+    /** A line may contain line feeds. */
+    static LineBlock joinLines(List<byte[]> lines, IntToLongFunction lineNumbers) {
+        int[] starts = new int[lines.size() + 1];
+        for (int index = 0; index < lines.size(); index++) {
+            starts[index + 1] = Math.addExact(starts[index], lines.get(index).length + 1);
+        }
+        byte[] bytes = new byte[starts[lines.size()]];
+        for (int index = 0; index < lines.size(); index++) {
+            System.arraycopy(lines.get(index), 0, bytes, starts[index], lines.get(index).length);
+            bytes[starts[index + 1] - 1] = '\n';
+        }
+        return new LineBlock(bytes, starts, lineNumbers);
     }
 
     @Override

@@ -44,6 +44,10 @@ final class NullMarker {
                 number != null && number.signum() < 0 ? Set.of("(" + magnitude + ")", magnitude + "-") : Set.of();
     }
 
+    boolean isDefined() {
+        return text != null;
+    }
+
     /** Returns the test for the values of a typed column. {@code rounding} rounds to its floating-point format, if it has one. */
     Predicate<Object> createValueMatcher(DoubleUnaryOperator rounding) {
         if (text == null) {

@@ -1,9 +1,12 @@
 package org.australis.connectors.input;
 
+import com.github.luben.zstd.Zstd;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.zip.GZIPInputStream;
+import net.jpountz.lz4.LZ4Factory;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.hadoop.CodecFactory;
@@ -11,7 +14,7 @@ import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.australis.core.AustralisException;
 import org.xerial.snappy.Snappy;
 
-/** Parquet's own GZIP codec needs Hadoop, and its Snappy codec makes the JVM print warnings about {@code Unsafe}. */
+/** Parquet's own GZIP codec needs Hadoop, and its Snappy codec makes the JVM print warnings about {@code Unsafe}. Its other decompressors are not thread-safe. */
 @SuppressWarnings("deprecation") // The factory's extension point returns a deprecated class.
 final class ParquetCodecs extends CodecFactory {
     private static final class PageDecompressor extends BytesDecompressor {
@@ -23,12 +26,20 @@ final class ParquetCodecs extends CodecFactory {
 
         @Override
         public BytesInput decompress(BytesInput bytes, int size) throws IOException {
-            if (codec == CompressionCodecName.SNAPPY) {
-                return BytesInput.from(Snappy.uncompress(bytes.toByteArray()));
-            }
-            try (InputStream stream = new GZIPInputStream(bytes.toInputStream(), 64 << 10)) {
-                return BytesInput.from(stream.readNBytes(size));
-            }
+            byte[] compressed = bytes.toByteArray();
+            return BytesInput.from(
+                    switch (codec) {
+                        case SNAPPY -> Snappy.uncompress(compressed);
+                        case ZSTD -> Zstd.decompress(compressed, size);
+                        case LZ4_RAW ->
+                            LZ4Factory.fastestInstance().safeDecompressor().decompress(compressed, size);
+                        default -> {
+                            try (InputStream stream =
+                                    new GZIPInputStream(new ByteArrayInputStream(compressed), 64 << 10)) {
+                                yield stream.readNBytes(size);
+                            }
+                        }
+                    });
         }
 
         @Override
@@ -49,8 +60,8 @@ final class ParquetCodecs extends CodecFactory {
     @Override
     protected BytesDecompressor createDecompressor(CompressionCodecName codec) {
         return switch (codec) {
-            case GZIP, SNAPPY -> new PageDecompressor(codec);
-            case UNCOMPRESSED, ZSTD, LZ4_RAW -> super.createDecompressor(codec);
+            case GZIP, SNAPPY, ZSTD, LZ4_RAW -> new PageDecompressor(codec);
+            case UNCOMPRESSED -> super.createDecompressor(codec);
             default ->
                 throw AustralisException.invalid(
                         "the compression " + codec + " is not supported; expected SNAPPY, ZSTD, GZIP, LZ4_RAW or none");

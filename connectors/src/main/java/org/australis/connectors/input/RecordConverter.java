@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
@@ -44,6 +45,36 @@ final class RecordConverter {
                 delimited.getDelimiter().toAsciiByte() == 0 ? null : new DelimitedScanner(delimited, layout);
             case JsonLinesFormat json -> new JsonScanner(json, layout);
         };
+    }
+
+    /** Returns a converter of JSON objects whose first one the user does not choose, so that it need not have every key that an expression reads. */
+    static RecordConverter createForOptionalKeys(Input input, ConversionRules rules, String firstRecord) {
+        List<String> absentKeys = new ArrayList<>();
+        Supplier<RecordConverter> compiler = () -> new RecordConverter(
+                input, rules, new JsonLinesFormat(rules.table(), rules.layout(), firstRecord, absentKeys));
+        if (!canCompile(compiler)) {
+            // The names include keywords and functions. Only the compiler can tell which of them are keys.
+            List<String> names = FieldNames.listReferencedNames(rules.table(), rules.layout()).stream()
+                    .distinct()
+                    .toList();
+            absentKeys.addAll(names);
+            for (String name : names) {
+                absentKeys.remove(name);
+                if (!canCompile(compiler)) {
+                    absentKeys.add(name);
+                }
+            }
+        }
+        return compiler.get();
+    }
+
+    private static boolean canCompile(Supplier<RecordConverter> compiler) {
+        try {
+            RecordConverter _ = compiler.get();
+            return true;
+        } catch (AustralisException _) {
+            return false;
+        }
     }
 
     /** Like {@link ColumnSources#findColumnType}. */

@@ -69,6 +69,16 @@ final class RowAssembler {
         }
     }
 
+    /** Returns whether an expression reads a field. */
+    boolean needsText(int field) {
+        return texts[field] != null;
+    }
+
+    /** Appends all values of a field that supplies only a column. They are valid for its type. */
+    void appendColumn(int field, Column column) {
+        Objects.requireNonNull(values[field]).appendRange(column, 0, rowCount);
+    }
+
     /** Lets {@code scan} append the fields. Returns null if it returns false, or if any row is invalid. */
     @Nullable
     Batch assembleRows(Predicate<RowAssembler> scan) {

@@ -36,7 +36,7 @@ public record KafkaInput(
         return new KafkaFeed(
                 this,
                 exitsAtEnd && !declaresEnd && layout.marker() != null,
-                MessageConverter.createFactory(topic, table, layout, streams),
+                MessageConverter.createFactory(topic, table, layout, streams, settings.createRegistryClient(messages)),
                 () -> createFilter(table, layout, chunkFilter),
                 chunkFilter::readClock,
                 new TopicEvidence(state));

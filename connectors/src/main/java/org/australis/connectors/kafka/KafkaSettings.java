@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
@@ -19,9 +20,11 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
+import org.australis.connectors.input.SchemaRegistry;
 import org.australis.core.AustralisException;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,11 @@ public final class KafkaSettings {
             // Kafka ignores unknown keys, so a byte order mark before security.protocol would turn off TLS.
             loaded.stringPropertyNames()
                     .forEach(key -> properties.put(key.replace("\uFEFF", ""), loaded.getProperty(key)));
+        }
+        // Kafka's list guards against properties from another party. These are in the user's own file.
+        String tokenUrl = selectValue(null, SaslConfigs.SASL_OAUTHBEARER_TOKEN_ENDPOINT_URL);
+        if (tokenUrl != null) {
+            System.getProperties().putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed.urls", tokenUrl.strip());
         }
         if (brokers != null) {
             properties.put(BROKERS, brokers);
@@ -148,6 +156,15 @@ public final class KafkaSettings {
         config.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, transactionTimeoutMillis);
         config.putAll(Map.of("transactional.id", transactionalId, "enable.idempotence", "true", "acks", "all"));
         return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    /** Returns null if no registry is configured. */
+    @Nullable
+    SchemaRegistry createRegistryClient(Consumer<String> messages) {
+        String urls = selectValue(null, RegistryClient.URL_PROPERTY);
+        return urls == null
+                ? null
+                : new RegistryClient(urls, selectValue(null, RegistryClient.CREDENTIALS_PROPERTY), messages);
     }
 
     Admin createAdmin() {

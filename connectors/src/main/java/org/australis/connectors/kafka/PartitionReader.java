@@ -282,7 +282,8 @@ final class PartitionReader {
         if (!rowRecords.isEmpty()) {
             CompletableFuture<RowChunk> conversion = convertValues(
                     rowRecords.stream().map(ConsumerRecord::value).toList(),
-                    rowRecords.stream().mapToLong(ConsumerRecord::offset).toArray());
+                    rowRecords.stream().mapToLong(ConsumerRecord::offset).toArray(),
+                    offset -> findRecordTime(records, offset));
             CompletableFuture<RowChunk> completion = target.addRecords(
                             rowRecords.getFirst().offset(), conversion)
                     .thenApply(_ -> RowChunk.EMPTY);
@@ -290,9 +291,10 @@ final class PartitionReader {
         }
     }
 
-    private CompletableFuture<RowChunk> convertValues(List<byte[]> values, long[] offsets) {
+    private CompletableFuture<RowChunk> convertValues(
+            List<byte[]> values, long[] offsets, LongUnaryOperator recordTimes) {
         CompletableFuture<RowChunk> conversion =
-                CompletableFuture.supplyAsync(converter.prepareConversion(values, offsets));
+                CompletableFuture.supplyAsync(converter.prepareConversion(values, offsets, recordTimes));
         NavigableMap<Long, Long> timesByOffset = new TreeMap<>();
         while (!suspendedBoundaries.isEmpty()
                 && suspendedBoundaries.getFirst().offset() <= offsets[offsets.length - 1]) {
@@ -345,19 +347,27 @@ final class PartitionReader {
     }
 
     private static long findRecordTime(List<ConsumerRecord<byte[], byte[]>> records, long offset) {
-        return records.stream()
-                .filter(record -> record.offset() == offset)
-                .mapToLong(record -> Math.clamp(record.timestamp(), 0, Timestamps.END / Timestamps.MILLISECOND)
-                        * Timestamps.MILLISECOND)
-                .findFirst()
-                .orElse(Timestamps.END);
+        int low = 0;
+        for (int high = records.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (records.get(middle).offset() < offset) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low < records.size() && records.get(low).offset() == offset
+                ? Math.clamp(records.get(low).timestamp(), 0, Timestamps.END / Timestamps.MILLISECOND)
+                        * Timestamps.MILLISECOND
+                : Timestamps.END;
     }
 
     private void submitValues(List<byte[]> values, LongArrayList offsets, LongUnaryOperator recordTimes) {
         if (!values.isEmpty()) {
             submittedOffset = offsets.topLong() + 1;
             recordsEndOffset = submittedOffset;
-            CompletableFuture<RowChunk> conversion = convertValues(List.copyOf(values), offsets.toLongArray());
+            CompletableFuture<RowChunk> conversion =
+                    convertValues(List.copyOf(values), offsets.toLongArray(), recordTimes);
             chunks.add(new PendingChunk(cursor, conversion, recordTimes, submittedOffset, false));
             values.clear();
             offsets.clear();

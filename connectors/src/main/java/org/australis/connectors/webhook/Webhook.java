@@ -1,6 +1,5 @@
 package org.australis.connectors.webhook;
 
-import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -54,10 +53,7 @@ public final class Webhook implements AutoCloseable {
             }
             boolean mayHaveCredentials =
                     uri.getRawQuery() != null || !headerLines.stream().allMatch(String::isBlank);
-            if (mayHaveCredentials
-                    && !allowsPlainHttp
-                    && uri.getScheme().equalsIgnoreCase("http")
-                    && !isLoopback(host)) {
+            if (mayHaveCredentials && !allowsPlainHttp && HttpUrls.leavesMachineUnencrypted(uri)) {
                 throw AustralisException.invalid("the webhook's headers or query would reach " + host
                         + " unencrypted; use https://, or pass --allow-plain-http");
             }
@@ -98,16 +94,6 @@ public final class Webhook implements AutoCloseable {
     @Override
     public void close() {
         client.shutdownNow();
-    }
-
-    /** Any other name could resolve to another machine at a later request. */
-    private static boolean isLoopback(String host) {
-        try {
-            return host.equalsIgnoreCase("localhost")
-                    || InetAddress.ofLiteral(host).isLoopbackAddress();
-        } catch (IllegalArgumentException _) {
-            return false;
-        }
     }
 
     private boolean tryAddHeader(String line) {

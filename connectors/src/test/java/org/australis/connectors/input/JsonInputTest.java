@@ -81,14 +81,19 @@ ts = ts       ; "dm": 1                          ; "Dm": 2, "DM": 84.5          
     void kafkaRecordMayHaveASchemaRegistryPrefix() {
         TableDefinition table = TextInputs.parseTable(TABLE);
         MessageConverter converter = MessageConverter.createFactory(
-                        "hits", table, InputLayout.fromOptions(table, Map.of()), StreamAssigner.createEmpty(table))
+                        "hits",
+                        table,
+                        InputLayout.fromOptions(table, Map.of()),
+                        StreamAssigner.createEmpty(table),
+                        null)
                 .apply(0);
         RowChunk chunk = converter
                 .prepareConversion(
                         List.of(
                                 "\0\0\0\0\n\2\4avro".getBytes(StandardCharsets.UTF_8),
                                 ("\0\0\0\0\n" + formatObject("\"dm\": 2")).getBytes(StandardCharsets.UTF_8)),
-                        new long[] {5, 6})
+                        new long[] {5, 6},
+                        _ -> 0)
                 .get();
         assertThat(TextInputs.formatChunk(table, chunk))
                 .satisfiesExactly(

@@ -21,10 +21,18 @@ final class TextInputs {
     /** Returns, for each chunk, its rows as values separated by | and then its rejections as "rejected: cause". */
     static List<String> readText(String createTable, Map<String, String> options, String text)
             throws InterruptedException {
+        return readInput(
+                createTable,
+                options,
+                Input.fromStandardInput(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8))));
+    }
+
+    static List<String> readInput(String createTable, Map<String, String> options, Input input)
+            throws InterruptedException {
         TableDefinition table = parseTable(createTable);
         StreamDescription stream = new StreamDescription("7", "3", "r01", Long.MIN_VALUE);
         StreamAssigner assigner = new StreamAssigner(table, List.of(stream), stream, "is unknown");
-        Input input = Input.fromStandardInput(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
+
         List<String> results = new ArrayList<>();
         try (InputReader reader =
                 new InputReader(table, InputLayout.fromOptions(table, options), List.of(input), _ -> assigner)) {

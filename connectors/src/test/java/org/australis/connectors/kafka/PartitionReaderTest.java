@@ -332,7 +332,7 @@ class PartitionReaderTest {
             PartitionCursor cursor, Queue<PartitionReader.PendingChunk> chunks, LongConsumer backlogListener) {
         return new PartitionReader(
                 cursor,
-                MessageConverter.createFactory("t", TABLE, LAYOUT, StreamAssigner.createEmpty(TABLE))
+                MessageConverter.createFactory("t", TABLE, LAYOUT, StreamAssigner.createEmpty(TABLE), null)
                         .apply(0),
                 Long.MAX_VALUE,
                 chunks,
