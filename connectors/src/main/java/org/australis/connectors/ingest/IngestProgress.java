@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** Counts rows and segments, and reports them periodically from its own thread, since sending may block. Thread-safe. */
 final class IngestProgress implements AutoCloseable {
     private static final long REPORT_INTERVAL_NANOS = 2 * Timestamps.SECOND;
-    private static final String ABANDONMENT_CAUSE = "rows of an abandoned span cannot enter the record";
+    static final String REFUSAL_CAUSE = "the cluster has refused spooled rows";
+    static final String ABANDONMENT_CAUSE = "rows of an abandoned span cannot enter the record";
 
     private final Consumer<String> messages;
     private final boolean waitsForDisk;
@@ -151,9 +152,13 @@ final class IngestProgress implements AutoCloseable {
         rejectedRows.extendOverlap(time);
     }
 
-    /** {@code countsRows} is false for a source whose rows {@link #addSegment} does not count. */
-    PauseHandler createPauseHandler(boolean countsRows, boolean storesRefusedRows) {
-        Object origin = countsRows ? this : new Object();
+    PauseHandler createRecoveredSpoolHandler() {
+        return new RecoveredSpoolHandler(abandonedRows, rejectedRows, stream -> pausedStream = stream);
+    }
+
+    /** Returns the handler of the run's own source, whose rows {@link #addSegment} counts. */
+    PauseHandler createPauseHandler(boolean storesRefusedRows) {
+        Object origin = this;
         return new PauseHandler() {
             @Override
             public void onPause(String stream) {
@@ -163,14 +168,14 @@ final class IngestProgress implements AutoCloseable {
             @Override
             public void storeRefusedRows(Batch rows) {
                 if (storesRefusedRows) {
-                    rejectedRows.appendRows(rows, "the cluster has refused spooled rows", origin);
+                    rejectedRows.appendRows(rows, REFUSAL_CAUSE, origin);
                 }
             }
 
             @Override
             public void storeAbandonedRows(Batch rows) {
                 abandonedRows.appendRows(rows, ABANDONMENT_CAUSE, origin);
-                abandonedRowCount.add(countsRows ? rows.rowCount() : 0);
+                abandonedRowCount.add(rows.rowCount());
             }
         };
     }

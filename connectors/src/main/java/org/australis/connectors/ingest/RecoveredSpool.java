@@ -114,7 +114,7 @@ final class RecoveredSpool {
         return isAcknowledged() && heldRows.isEmpty() && takenEnd <= sentTime;
     }
 
-    private static long findRowsEnd(Batch rows) {
+    static long findRowsEnd(Batch rows) {
         return Arrays.stream(rows.times(), 0, rows.rowCount())
                 .map(time -> time + 1)
                 .reduce(Timestamps.BEGINNING, Math::max);

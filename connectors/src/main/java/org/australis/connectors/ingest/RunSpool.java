@@ -63,7 +63,7 @@ final class RunSpool implements AutoCloseable {
         Path path = directory == null ? null : directory.path();
         boolean storesRefusedRows = directory != null || options.continuity().skipsCommittedSpans();
         source = target.openSource(new SourceOptions(maxBytes, path)
-                .withPauseHandler(progress.createPauseHandler(true, storesRefusedRows))
+                .withPauseHandler(progress.createPauseHandler(storesRefusedRows))
                 .withHoleListener(holeListener));
     }
 

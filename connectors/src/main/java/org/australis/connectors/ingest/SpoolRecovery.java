@@ -418,7 +418,7 @@ final class SpoolRecovery implements AutoCloseable {
                 RecoveredSpool spool = new RecoveredSpool(
                         directory,
                         target.openSource(SourceOptions.createDurable(directory.path())
-                                .withPauseHandler(progress.createPauseHandler(false, true))
+                                .withPauseHandler(progress.createRecoveredSpoolHandler())
                                 .withHoleListener(_ -> {})));
                 openSpools.put(directory.getName(), spool);
                 if (spool.cursor != null) {
