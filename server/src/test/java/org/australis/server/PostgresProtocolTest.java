@@ -117,7 +117,7 @@ class PostgresProtocolTest extends SelectFixture {
     void anUntypedParameterRoundsNoInteger() throws SQLException {
         try (Connection connection = connect("stringtype=unspecified");
                 PreparedStatement select =
-                        connection.prepareStatement("SELECT 310000000000000001 % ? AS x WHERE 3 > ?")) {
+                        connection.prepareStatement("SELECT 310000000000000001 % ? AS x FROM (SELECT 1) WHERE 3 > ?")) {
             select.setString(1, "2");
             select.setString(2, "2.5");
             assertThat(readColumn(select.executeQuery(), "x")).containsExactly("1");

@@ -1,6 +1,5 @@
 package org.australis.connectors.input;
 
-import com.github.luben.zstd.ZstdInputStream;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -57,7 +56,7 @@ final class FileReaders {
                         .setInputStream(stream)
                         .setDecompressConcatenated(true)
                         .get()
-                : isBzip2 ? new BZip2CompressorInputStream(stream, true) : new ZstdInputStream(stream)) {
+                : isBzip2 ? new BZip2CompressorInputStream(stream, true) : new ZstdFrameStream(stream)) {
             readContent(new BufferedInputStream(content, BUFFER_BYTES), input, context);
         } catch (IOException exception) {
             throw new AustralisException(

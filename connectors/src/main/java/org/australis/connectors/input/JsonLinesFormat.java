@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -135,18 +134,18 @@ final class JsonLinesFormat implements RecordFormat {
         List<String> unknownKeys = new ArrayList<>();
         readObject(text, (key, value) -> {
             int index = findField(key);
-            if (mayLackMembers(value) && isParent(key)) {
+            boolean hasMembers = false;
+            for (int field = 0; field < present.length && mayLackMembers(value) && isParent(key); field++) {
+                String name = FieldNames.normalizeName(names.getName(field));
                 String prefix = FieldNames.normalizeName(key) + ".";
-                for (int field = 0; field < present.length; field++) {
-                    present[field] |=
-                            FieldNames.normalizeName(names.getName(field)).startsWith(prefix);
+                if (name.startsWith(prefix)
+                        && (value == null || name.substring(prefix.length()).matches("\\d+(?:\\..*)?"))) {
+                    present[field] = true;
+                    hasMembers = true;
                 }
             }
             if (index < 0) {
-                if (isParent(key)
-                        ? !mayLackMembers(value)
-                                && !Objects.requireNonNull(value).startsWith("{")
-                        : !isElement(key)) {
+                if (isParent(key) ? !hasMembers && value != null && !value.startsWith("{") : !isElement(key)) {
                     unknownKeys.add(key);
                 }
             } else if (keys[index] != null) {
