@@ -6,6 +6,7 @@ import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -13,6 +14,7 @@ import picocli.CommandLine.ScopeType;
 /** The {@code australis} command. It exits with 0 on success, 1 on a failure and 2 on a usage error. */
 @Command(
         name = "australis",
+        versionProvider = Main.VersionProvider.class,
         description = "Replicated continuous SQL that answers through failures and corrects itself.",
         footer = "%nIn a checkout, './australis test' runs every check that CI runs.")
 public final class Main {
@@ -42,6 +44,22 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean helpRequested;
+
+    @CommandLine.Option(
+            names = {"-V", "--version"},
+            versionHelp = true,
+            description = "Show the version.")
+    boolean versionRequested;
+
+    /** Reads the release from the manifest of the jar. */
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String release =
+                    Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "unpackaged");
+            return new String[] {"australis " + release + ", Java " + Runtime.version()};
+        }
+    }
 
     public static void main(String[] arguments) {
         if (System.getenv("AUSTRALIS_DEBUG") == null) {

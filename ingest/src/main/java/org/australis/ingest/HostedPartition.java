@@ -11,7 +11,6 @@ import org.australis.core.AustralisException;
 import org.australis.core.schema.ClockSkew;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
-import org.australis.core.value.Durations;
 import org.australis.ingest.admission.ClockGuard;
 import org.australis.ingest.admission.Sequencer;
 import org.australis.ingest.admission.SourceGateway;
@@ -37,7 +36,6 @@ import org.slf4j.LoggerFactory;
 final class HostedPartition implements Member.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(HostedPartition.class);
     private static final long MAINTENANCE_PERIOD_NANOS = 2 * Timestamps.SECOND;
-    private static final String DEFAULT_RETENTION = "7d";
 
     private final Endpoint endpoint;
     private final Catalog catalog;
@@ -51,12 +49,14 @@ final class HostedPartition implements Member.Listener {
     private final StreamCoordinator coordinator;
     private final CatalogReconciler reconciler;
     private final PauseFiller pauseFiller;
-    private final TrimLimit trimLimit;
-    private final RetentionHorizon retentionHorizon;
+
     private final String directory;
     private final Set<RetainedCopy> trimBlockers = new HashSet<>();
-    private ClockSkew clockSkew = ClockSkew.DEFAULT;
-    private long clockSkewVersion;
+    private ClockSkew clockSkew;
+    private long retentionNanos;
+    private TrimLimit trimLimit;
+    private RetentionHorizon retentionHorizon;
+    private long tableVersion;
     private long nextMaintenanceNanos;
 
     HostedPartition(
@@ -72,9 +72,7 @@ final class HostedPartition implements Member.Listener {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.directory = directory;
-        String retention = table.options().getOrDefault("retention", DEFAULT_RETENTION);
-        long retentionNanos =
-                retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
+
         this.store = store;
         scrubber = new LogScrubber(endpoint.environment(), store.getLog());
         upgrader = new ChunkUpgrader(endpoint.environment(), store.getLog(), directory);
@@ -85,8 +83,8 @@ final class HostedPartition implements Member.Listener {
         coordinator = new StreamCoordinator(member, gateway, clockGuard::getRefusedTime);
         reconciler = new CatalogReconciler(endpoint, catalog, member);
         pauseFiller = new PauseFiller(endpoint, catalog, member);
-        retentionHorizon = new RetentionHorizon(endpoint.environment().clock(), retentionNanos);
-        trimLimit = new TrimLimit(endpoint, catalog, table.name(), retentionNanos);
+        clockSkew = ClockSkew.fromTable(table);
+        applyRetention(table);
     }
 
     Member getMember() {
@@ -177,19 +175,35 @@ final class HostedPartition implements Member.Listener {
         }
     }
 
-    /** ALTER TABLE can change the option. */
     private ClockSkew getClockSkew() {
-        String table = member.getEntry().id().table();
-        long version = catalog.getSnapshot().getEntryVersion(TableEntry.KIND, table);
-        if (version != clockSkewVersion && version != 0) {
-            clockSkewVersion = version;
-            clockSkew = ClockSkew.fromTable(
-                    catalog.getSnapshot().get(TableEntry.KIND, table).definition());
-        }
+        adoptTableOptions();
         return clockSkew;
     }
 
+    /** ALTER TABLE can change the options. */
+    private void adoptTableOptions() {
+        String name = member.getEntry().id().table();
+        long version = catalog.getSnapshot().getEntryVersion(TableEntry.KIND, name);
+        if (version != tableVersion && version != 0) {
+            tableVersion = version;
+            TableDefinition table =
+                    catalog.getSnapshot().get(TableEntry.KIND, name).definition();
+            clockSkew = ClockSkew.fromTable(table);
+            if (table.resolveRetentionNanos() != retentionNanos) {
+                applyRetention(table);
+            }
+        }
+    }
+
+    /** Starts the horizon again, as a restart does, which can only delay expiry. */
+    private void applyRetention(TableDefinition table) {
+        retentionNanos = table.resolveRetentionNanos();
+        retentionHorizon = new RetentionHorizon(endpoint.environment().clock(), retentionNanos);
+        trimLimit = new TrimLimit(endpoint, catalog, table.name(), retentionNanos);
+    }
+
     private void runMaintenance() {
+        adoptTableOptions();
         gateway.announceCommit(true);
         long expiredBefore = retentionHorizon.advanceHorizon(
                 store.getCommitted().computeCompleteTime(),

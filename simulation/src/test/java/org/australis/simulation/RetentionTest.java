@@ -37,6 +37,24 @@ class RetentionTest {
     }
 
     @Test
+    void trimmingFollowsAChangedRetention() {
+        Simulation simulation = startSimulation(8, TUMBLE);
+        SimulatedCluster cluster = simulation.getCluster();
+        cluster.executeSql("ALTER TABLE " + InputData.EVENTS + " SET (retention = 'unlimited')");
+        long peakChunkCount = measurePeakChunkCount(simulation, 90);
+        assertThat(TrimLimitEntry.findLimit(cluster.getCatalog(), InputData.EVENTS))
+                .isEqualTo(Timestamps.BEGINNING);
+
+        cluster.executeSql("ALTER TABLE " + InputData.EVENTS + " SET (retention = '10s')");
+        long changeTime = simulation.getEventTime();
+        simulation.runFor(30 * SECOND);
+        assertThat(TrimLimitEntry.findLimit(cluster.getCatalog(), InputData.EVENTS))
+                .isGreaterThan(changeTime);
+        assertThat(countChunks(simulation, false)).isLessThan(peakChunkCount);
+        simulation.verify();
+    }
+
+    @Test
     void queryThatIsCreatedWhileARegionIsCutOffSkipsNoInput() {
         Simulation simulation =
                 new Simulation(new SimulatedWorld(2), new Topology(4, 2, 1), List.of(), 4, RETENTION_NANOS);

@@ -255,6 +255,12 @@ public record QueryEntry(
         return copyVersion(name, start, state, nextScans, stages, span);
     }
 
+    /** Returns this version with another text of its plan. */
+    public QueryEntry withDefinition(String nextSql, QuerySettings nextSettings) {
+        return new QueryEntry(
+                id, name, nextSql, plan, keyColumns, start, nextSettings, state, scans, stages, span, repair);
+    }
+
     public QueryEntry withStages(List<StageAssignment> nextStages) {
         return copyVersion(name, start, state, scans, nextStages, span);
     }

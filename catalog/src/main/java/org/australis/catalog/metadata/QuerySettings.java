@@ -19,6 +19,10 @@ public record QuerySettings(
         return new QuerySettings(maxDelayNanos, Timestamps.END, Map.of("max_delay", maxDelayNanos + "ns"));
     }
 
+    public QuerySettings withDeclaredOptions(@Nullable Map<String, String> nextOptions) {
+        return new QuerySettings(maxDelayNanos, retentionNanos, nextOptions);
+    }
+
     QuerySettings withUnlimitedRetention() {
         return new QuerySettings(maxDelayNanos, Timestamps.END, declaredOptions);
     }

@@ -80,11 +80,17 @@ public final class LocalScript {
                     Statement.AnalyzeQuery _,
                     Statement.ExplainQuery _,
                     Statement.ExplainSelect _,
-                    Statement.Show _ -> {}
+                    Statement.Show _,
+                    Statement.ShowCreate _ -> {}
         }
     }
 
     private void addStream(Statement.CreateStream stream) {
+        if (stream.onExisting() == Statement.OnExisting.SKIP
+                && listStreams(stream.table()).stream()
+                        .anyMatch(existing -> existing.name().equals(stream.name()))) {
+            return;
+        }
         stream.position().locateErrors(() -> StreamAssigner.convertStreamName(getTable(stream.table()), stream.name()));
         streamsByTable
                 .computeIfAbsent(stream.table(), _ -> new ArrayList<>())
@@ -93,6 +99,9 @@ public final class LocalScript {
 
     private void addQuery(Statement.CreateQuery query) {
         if (queries.containsKey(query.name()) && !query.orReplace()) {
+            if (query.onExisting() == Statement.OnExisting.SKIP) {
+                return;
+            }
             throw query.position().createError("a query named '" + query.name() + "' already exists");
         }
         QueryPlan plan =

@@ -3,6 +3,8 @@ package org.australis.core.schema;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
 
 /**
  * A stream table or a reference table. A column index is -1 where the table has no such column.
@@ -19,6 +21,8 @@ public record TableDefinition(
         int siteColumn,
         Map<String, String> options,
         List<Integer> primaryKey) {
+    private static final String DEFAULT_RETENTION = "7d";
+
     public TableDefinition(
             String name,
             Schema schema,
@@ -30,9 +34,16 @@ public record TableDefinition(
         this(name, schema, reference, timeColumn, streamColumn, siteColumn, options, List.of());
     }
 
-    /** Returns the table with some options added or replaced. */
-    public TableDefinition withOptions(Map<String, String> changedOptions) {
+    /** Returns how much event time of its rows the table keeps, or {@code Timestamps.END}. */
+    public long resolveRetentionNanos() {
+        String retention = options.getOrDefault("retention", DEFAULT_RETENTION);
+        return retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
+    }
+
+    /** Returns the table with some options added or replaced, and without {@code removedOptions}. */
+    public TableDefinition withOptions(Map<String, String> changedOptions, List<String> removedOptions) {
         Map<String, String> merged = new TreeMap<>(options);
+        removedOptions.forEach(merged::remove);
         merged.putAll(changedOptions);
         return new TableDefinition(name, schema, reference, timeColumn, streamColumn, siteColumn, merged, primaryKey);
     }

@@ -15,6 +15,7 @@ import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.VersionState;
 import org.australis.catalog.metadata.ViewEntry;
+import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.sql.QueryPlanner;
@@ -46,6 +47,20 @@ final class CatalogDraft implements SqlCatalog {
 
     CatalogState getSnapshot() {
         return state;
+    }
+
+    /** Returns a draft with the present content of this one, whose changes are discarded. */
+    CatalogDraft createPreview() {
+        CatalogDraft preview = new CatalogDraft(state);
+        preview.lastQueryId = lastQueryId;
+        return preview;
+    }
+
+    void requireUnusedName(String name) {
+        if (findTable(name) != null || findViewText(name) != null) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT, "a table or view named '" + name + "' already exists");
+        }
     }
 
     long getNextQueryId() {

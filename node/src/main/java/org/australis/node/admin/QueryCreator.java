@@ -117,7 +117,7 @@ final class QueryCreator {
         });
     }
 
-    private static QuerySettings createSettings(QueryOptions options) {
+    static QuerySettings createSettings(QueryOptions options) {
         return new QuerySettings(options.maxDelayNanos(), options.retentionNanos(), options.declaredOptions());
     }
 

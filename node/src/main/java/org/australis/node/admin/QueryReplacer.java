@@ -10,7 +10,6 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.DisplacementEntry;
 import org.australis.catalog.metadata.FailureEntry;
-import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
@@ -60,28 +59,7 @@ final class QueryReplacer {
         QueryCreator creator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         return endpoint.scheduler()
                 .offload(() -> creator.planReplacement(statement, oldVersion))
-                .thenCompose(candidate -> keepsRunningVersion(statement, oldVersion, candidate, draft)
-                        ? CompletableFuture.completedFuture(
-                                "query " + oldVersion.name() + " is unchanged, and keeps its state and its nodes")
-                        : putSuccessor(statement, oldVersion, candidate, draft));
-    }
-
-    /** Returns whether a new version would only lose the state of {@code oldVersion}, which runs the same plan with the same options. */
-    private boolean keepsRunningVersion(
-            Statement.CreateQuery statement, QueryEntry oldVersion, QueryEntry candidate, CatalogDraft draft) {
-        CatalogSnapshot snapshot = draft.getSnapshot();
-        List<String> regions = oldVersion.stages().getFirst().replicasByPartition().getFirst().stream()
-                .map(node -> endpoint.config().getNode(node).region())
-                .toList();
-        return losesState(oldVersion, candidate)
-                && statement.options().boundary().isEmpty()
-                && PlanComparison.arePlansEqual(oldVersion.plan(), candidate.plan())
-                && oldVersion.maxDelayNanos() == candidate.maxDelayNanos()
-                && oldVersion.retentionNanos() == candidate.retentionNanos()
-                && regions.size() == candidate.listOutputNodes().size()
-                && regions.containsAll(statement.options().regions())
-                && PlanCheckEntry.findProblem(snapshot, oldVersion).isEmpty()
-                && oldVersion.listProducers(snapshot).stream().noneMatch(producer -> hasFailed(snapshot, producer));
+                .thenCompose(candidate -> putSuccessor(statement, oldVersion, candidate, draft));
     }
 
     private static boolean losesState(QueryEntry oldVersion, QueryEntry candidate) {
@@ -92,16 +70,8 @@ final class QueryReplacer {
 
     private CompletableFuture<String> putSuccessor(
             Statement.CreateQuery statement, QueryEntry oldVersion, QueryEntry candidate, CatalogDraft draft) {
-        if (statement.options().boundary().isEmpty()
-                && draft.getSnapshot().find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME) != null) {
-            throw statement
-                    .position()
-                    .createError(
-                            AustralisException.Code.CONFLICT,
-                            "the cluster has been restored, so subscribers may have stable rows of query "
-                                    + oldVersion.name()
-                                    + " beyond its restored input; to repeat a replacement, give the boundary that its reply named;"
-                                    + " otherwise run 'australis nodes release', and let the sources continue first");
+        if (statement.options().boundary().isEmpty()) {
+            requireNoRestoreHold(draft.getSnapshot(), statement, oldVersion);
         }
         return reserveStartAfterFailure(draft, oldVersion, candidate)
                 .thenCompose(start -> replaceVersions(statement, oldVersion, candidate, start, draft))
@@ -113,6 +83,45 @@ final class QueryReplacer {
                                     + "; its latest version is unchanged, since its input is at the end"
                             : "replaced query " + oldVersion.name() + " at " + Timestamps.format(boundary);
                 });
+    }
+
+    static void requireNoRestoreHold(CatalogSnapshot snapshot, Statement statement, QueryEntry query) {
+        if (snapshot.find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME) != null) {
+            throw statement
+                    .position()
+                    .createError(
+                            AustralisException.Code.CONFLICT,
+                            "the cluster has been restored, so subscribers may have stable rows of query "
+                                    + query.name()
+                                    + " beyond its restored input; to repeat a replacement, give the boundary that its reply named;"
+                                    + " otherwise run 'australis nodes release', and let the sources continue first");
+        }
+    }
+
+    /** Replaces a query without a failed producer at a {@code fence} of its {@link #listFencedVersions}, and returns the boundary. */
+    static long replaceRunningVersion(
+            CatalogDraft draft,
+            Statement.CreateQuery statement,
+            QueryEntry latest,
+            QueryEntry planned,
+            QueryFence fence) {
+        QueryEntry candidate =
+                planned.withStart(resolveStart(statement, planned.plan(), resolveEarliestStart(draft, planned.plan())));
+        requireRetainedHistory(draft, latest, candidate);
+        return putVersionsAfterCancellation(
+                draft,
+                latest,
+                candidate,
+                fence,
+                Timestamps.END,
+                listFencedVersions(draft.getSnapshot(), latest).size() > 1,
+                false);
+    }
+
+    static List<QueryEntry> listFencedVersions(CatalogSnapshot snapshot, QueryEntry latest) {
+        return latest.listVersions(snapshot).stream()
+                .filter(version -> version.id() == latest.id() || !version.dropped())
+                .toList();
     }
 
     private CompletableFuture<Long> replaceVersions(
@@ -287,7 +296,7 @@ final class QueryReplacer {
         CatalogSnapshot snapshot = draft.getSnapshot();
         long start = resolveEarliestStart(draft, candidate.plan());
         return start > QueryIdentityEntry.resolveStart(snapshot, latest)
-                        && latest.listProducers(snapshot).stream().anyMatch(producer -> hasFailed(snapshot, producer))
+                        && Redeployment.hasFailedProducer(snapshot, latest)
                 ? expiredInput
                         .reserveEarliestStart(draft, candidate)
                         .thenApply(reservedStart -> Math.min(start, reservedStart))
@@ -369,10 +378,7 @@ final class QueryReplacer {
     /** A failed version with a known {@code recordEnd} is continued without a gap. It needs a fence only to be cancelled. */
     private CompletableFuture<Long> putVersions(
             CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long recordEnd, boolean hasContinuation) {
-        CatalogSnapshot snapshot = draft.getSnapshot();
-        List<QueryEntry> fencedVersions = oldVersion.listVersions(snapshot).stream()
-                .filter(version -> version.id() == oldVersion.id() || !version.dropped())
-                .toList();
+        List<QueryEntry> fencedVersions = listFencedVersions(draft.getSnapshot(), oldVersion);
         boolean mayCancel = fencedVersions.size() > 1;
         if (recordEnd != Timestamps.END && (!mayCancel || recordEnd > oldVersion.computeRecordStart())) {
             return endpoint.scheduler()
@@ -432,7 +438,7 @@ final class QueryReplacer {
         }
     }
 
-    private static boolean hasOnlyClosedStreams(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
+    static boolean hasOnlyClosedStreams(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
         return !QueryFence.hasEmptyScan(snapshot, version) && !fence.limitsQuery(snapshot, version);
     }
 

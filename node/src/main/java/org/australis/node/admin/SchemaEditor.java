@@ -20,9 +20,8 @@ import org.australis.core.AustralisException.Code;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
-import org.australis.sql.QueryPlanner;
-import org.australis.sql.ViewDescription;
 import org.australis.sql.statement.Statement;
+import org.australis.sql.statement.TableChanges;
 
 /** Applies the statements on tables and views, ALTER QUERY and DROP QUERY, to a draft. Each returns its message. */
 final class SchemaEditor {
@@ -39,7 +38,8 @@ final class SchemaEditor {
     /** Applies a statement completely or not at all. */
     String applyStatement(Statement statement) {
         if (statement instanceof Statement.CreateView view) {
-            return createView(view);
+            new ViewEditor(draft).putView(view);
+            return "created view " + view.name();
         }
         return statement.position().locateErrors(() -> switch (statement) {
             case Statement.CreateTable table -> createTable(table.definition());
@@ -53,7 +53,7 @@ final class SchemaEditor {
     }
 
     private String createTable(TableDefinition definition) {
-        requireUnusedName(definition.name());
+        draft.requireUnusedName(definition.name());
         draft.putEntry(TableEntry.KIND, definition.name(), new TableEntry(definition, 0, List.of()));
         RestoreHoldEntry hold = draft.getSnapshot().find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME);
         if (hold != null) {
@@ -65,28 +65,12 @@ final class SchemaEditor {
 
     private String alterTable(Statement.AlterTable change) {
         TableEntry table = draft.getSnapshot().get(TableEntry.KIND, change.table());
-        if (table.definition().reference()) {
-            throw AustralisException.invalid("'" + change.table() + "' is a reference table, which has no event time");
-        }
+        TableDefinition definition = TableChanges.applyChange(table.definition(), change);
         draft.putEntry(
                 TableEntry.KIND,
                 change.table(),
-                new TableEntry(
-                        table.definition().withOptions(change.options()), table.membershipVersion(), table.streams()));
+                new TableEntry(definition, table.membershipVersion(), table.streams()));
         return "altered table " + change.table();
-    }
-
-    private String createView(Statement.CreateView view) {
-        // The planner's errors have their own, more exact position.
-        ViewDescription description = QueryPlanner.validateView(view.select(), draft);
-        return view.position().locateErrors(() -> {
-            requireUnusedName(view.name());
-            draft.putEntry(
-                    ViewEntry.KIND,
-                    view.name(),
-                    new ViewEntry(view.name(), view.select().text(), description.dependencies()));
-            return "created view " + view.name();
-        });
     }
 
     private String resumeQuery(String name) {
@@ -167,6 +151,13 @@ final class SchemaEditor {
             return reportAbsence(ViewEntry.KIND, drop.name(), drop.ifExists());
         }
         requireNoDependentView(drop.name());
+        List<ViewEditor.Reader> readers = new ViewEditor(draft).listReaders(List.of(drop.name()));
+        if (!readers.isEmpty()) {
+            throw new AustralisException(
+                    Code.CONFLICT,
+                    "query '" + readers.getFirst().query().name() + "' reads '" + drop.name()
+                            + "'; drop it first, or use CREATE OR REPLACE VIEW");
+        }
         draft.deleteEntry(ViewEntry.KIND, drop.name());
         draft.releaseName(ViewEntry.KIND, drop.name(), List.of());
         return "dropped view " + drop.name();
@@ -197,12 +188,6 @@ final class SchemaEditor {
         draft.deleteEntry(ReferenceTableEntry.KIND, name);
         draft.releaseName(TableEntry.KIND, name, List.of());
         return "dropped table " + name;
-    }
-
-    private void requireUnusedName(String name) {
-        if (draft.findTable(name) != null || draft.findViewText(name) != null) {
-            throw new AustralisException(Code.CONFLICT, "a table or view named '" + name + "' already exists");
-        }
     }
 
     private void requireNoDependentView(String name) {

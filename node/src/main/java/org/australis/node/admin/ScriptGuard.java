@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.ReleasedNameEntry;
 import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TableEntry;
@@ -39,7 +40,7 @@ final class ScriptGuard {
 
     private static final long INITIAL_CHECK_TIMEOUT_NANOS = Timestamps.SECOND;
 
-    private record Target(CatalogKind<?> kind, String name) {}
+    record Target(CatalogKind<?> kind, String name) {}
 
     private final Authenticator authenticator;
     private final String tokenHash;
@@ -88,7 +89,7 @@ final class ScriptGuard {
         return switch (statement) {
             case Statement.CreateQuery query -> query.orReplace();
             case Statement.CreateTable _ -> false;
-            case Statement.CreateView _ -> false;
+            case Statement.CreateView view -> view.onExisting() == Statement.OnExisting.REPLACE;
             default -> findTarget(statement) != null;
         };
     }
@@ -144,13 +145,17 @@ final class ScriptGuard {
         }
     }
 
-    /** A replacement creates a query that is absent, so its purge counts as a change for a client that has named its version. */
+    /** A replacement creates an object that is absent, so its purge counts as a change for a client that has named its version. */
     private static long findChangeVersion(
             Statement statement, Target target, CatalogSnapshot snapshot, long catalogVersion) {
         long version = snapshot.getEntryVersion(target.kind(), target.name());
+        if (target.kind().equals(QueryEntry.KIND)) {
+            // A replacement that changes nothing writes only this entry.
+            version = Math.max(version, snapshot.getEntryVersion(QueryIdentityEntry.KIND, target.name()));
+        }
         String key = target.kind().toKey(target.name());
         if (version != 0
-                || !(statement instanceof Statement.CreateQuery)
+                || !SchemaStatements.isReplacement(statement)
                 || catalogVersion == KnownVersions.UNKNOWN_CATALOG_VERSION) {
             return version;
         }
@@ -211,7 +216,13 @@ final class ScriptGuard {
                                     return CompletableFuture.completedFuture(() -> check.thenCompose(
                                             _ -> commitDraft(committer, statements, editor, 2 * checkTimeoutNanos)));
                                 }
+                                CatalogSnapshot baseSnapshot = draft.getSnapshot();
                                 return editor.apply(draft).thenApply(value -> () -> {
+                                    // A statement can also change other objects, as the readers of a view.
+                                    identitiesByTarget.replaceAll(
+                                            (target, identity) -> identity.equals(findIdentity(baseSnapshot, target))
+                                                    ? findIdentity(draft.getSnapshot(), target)
+                                                    : identity);
                                     recordTargets(statements, draft.getSnapshot());
                                     return CompletableFuture.completedFuture(value);
                                 });
@@ -250,7 +261,7 @@ final class ScriptGuard {
         };
     }
 
-    private static @Nullable Target findTarget(Statement statement) {
+    static @Nullable Target findTarget(Statement statement) {
         return switch (statement) {
             case Statement.CreateQuery create -> new Target(QueryEntry.KIND, create.name());
             case Statement.ResumeQuery resume -> new Target(QueryEntry.KIND, resume.name());

@@ -1,6 +1,7 @@
 package org.australis.node.admin;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -126,20 +127,14 @@ final class ScriptRunner {
                                     + " bytes"));
             return;
         }
-        int groupSize = 1;
-        while (groupSize < statements.size()
-                && isSameGroup(statements.getFirst(), statements.get(groupSize))
-                && !reusesPurgedName(statements.subList(0, groupSize), statements.get(groupSize))) {
-            groupSize++;
-        }
-        List<Statement> group = statements.subList(0, groupSize);
+        List<Statement> group = takeGroup(statements);
         Futures.addCallbacks(
                 awaitMeasurements(group).thenCompose(ready -> runGroup(group, guard, results)),
                 groupResults -> {
                     results.addAll(groupResults);
                     endpoint.scheduler()
                             .execute(() -> runFrom(
-                                    statements.subList(group.size(), statements.size()),
+                                    statements.subList(groupResults.size(), statements.size()),
                                     guard,
                                     results,
                                     resultBytes + StatementResults.estimateBytes(groupResults),
@@ -151,7 +146,7 @@ final class ScriptRunner {
                                 : error));
     }
 
-    /** Returns one result per statement. If only a prefix takes effect, adds its results to {@code scriptResults} and fails. */
+    /** Returns the results of a prefix of {@code group}. If the next statement fails, adds them to {@code scriptResults} and fails. */
     private CompletableFuture<List<StatementResult>> runGroup(
             List<Statement> group, ScriptGuard guard, List<StatementResult> scriptResults) {
         StreamStatements streamStatements = createStreamStatements(guard);
@@ -166,6 +161,7 @@ final class ScriptRunner {
                 readAuthorizedState(guard).thenCompose(snapshot -> streamStatements.forceRecovery(recovery, snapshot));
             case Statement.Show show ->
                 readCatalog(snapshot -> StatementResults.createListing(show.target(), snapshot));
+            case Statement.ShowCreate show -> readCatalog(snapshot -> StoredDefinitions.describeObject(show, snapshot));
             case Statement.AnalyzeQuery analysis ->
                 catalog.trySynchronize()
                         .thenCompose(snapshot -> analyzer.analyzeQuery(
@@ -228,27 +224,32 @@ final class ScriptRunner {
         if (first instanceof Statement.AlterStream alter && next instanceof Statement.AlterStream nextAlter) {
             return alter.table().equals(nextAlter.table()) && alter.action() == nextAlter.action();
         }
-        return isSchemaChange(first) && isSchemaChange(next) && !isReplacement(first) && !isReplacement(next);
+        return isSchemaChange(first) && isSchemaChange(next);
     }
 
-    /** Other nodes can confirm a purge only after its transaction. */
-    private static boolean reusesPurgedName(List<Statement> group, Statement next) {
-        return next instanceof Statement.CreateQuery create
-                && group.stream()
-                        .anyMatch(statement -> statement instanceof Statement.DropQuery drop
-                                && drop.purge()
-                                && drop.name().equals(create.name()));
+    /** A group ends before it uses the name of a query that it purges, since other nodes can confirm a purge only after its transaction. */
+    private static List<Statement> takeGroup(List<Statement> statements) {
+        Set<String> purgedNames = new HashSet<>();
+        int size = 0;
+        for (Statement statement : statements) {
+            if ((size > 0 && !isSameGroup(statements.getFirst(), statement))
+                    || (statement instanceof Statement.CreateQuery create && purgedNames.contains(create.name()))) {
+                break;
+            }
+            if (statement instanceof Statement.DropQuery drop && drop.purge()) {
+                purgedNames.add(drop.name());
+            }
+            size++;
+        }
+        return statements.subList(0, size);
     }
 
     static boolean isReadOnly(Statement statement) {
         return statement instanceof Statement.Show
+                || statement instanceof Statement.ShowCreate
                 || statement instanceof Statement.AnalyzeQuery
                 || statement instanceof Statement.ExplainQuery
                 || statement instanceof Statement.ExplainSelect;
-    }
-
-    private static boolean isReplacement(Statement statement) {
-        return statement instanceof Statement.CreateQuery query && query.orReplace();
     }
 
     private static boolean isSchemaChange(Statement statement) {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -48,18 +49,32 @@ final class StreamStatements {
         table.streams().forEach(stream -> regionsBySite.put(stream.site(), stream.region()));
         List<String> regions = config.listRegions();
         List<NewStream> newStreams = new ArrayList<>();
+        Set<String> names =
+                table.streams().stream().map(TableEntry.Stream::name).collect(Collectors.toCollection(HashSet::new));
         for (Statement.CreateStream statement : statements) {
+            if (!names.add(statement.name()) && statement.onExisting() == Statement.OnExisting.SKIP) {
+                continue;
+            }
             String region = resolveRegion(statement, regions, regionsBySite);
             regionsBySite.putIfAbsent(statement.site(), region);
             newStreams.add(new NewStream(
                     statement.name(), statement.site(), region, resolveStart(statement.start()), statement.paused()));
         }
-        return locateFailure(statements, streams.createStreams(first.table(), newStreams))
-                .thenApply(created -> created.stream()
-                        .map(stream ->
-                                StatementResults.createMessage("created stream '" + stream.name() + "' in region "
-                                        + stream.region() + " with start " + Timestamps.format(stream.start())))
-                        .toList());
+        CompletableFuture<List<TableEntry.Stream>> creation = newStreams.isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : streams.createStreams(first.table(), newStreams);
+        return locateFailure(statements, creation).thenApply(created -> {
+            Map<String, String> messagesByName = new HashMap<>();
+            created.forEach(stream -> messagesByName.put(
+                    stream.name(),
+                    "created stream '" + stream.name() + "' in region " + stream.region() + " with start "
+                            + Timestamps.format(stream.start())));
+            return statements.stream()
+                    .map(statement -> StatementResults.createMessage(Objects.requireNonNullElse(
+                            messagesByName.remove(statement.name()),
+                            "stream '" + statement.name() + "' already exists")))
+                    .toList();
+        });
     }
 
     /** See {@link StreamAdministration#recordVersions}. It omits the streams that this node's copy lacks, which the script may create. */

@@ -28,13 +28,21 @@ public final class MemoryCatalog implements SqlCatalog {
     }
 
     public void addTable(Statement.CreateTable statement) {
+        if (statement.onExisting() == Statement.OnExisting.SKIP
+                && tables.containsKey(statement.definition().name())) {
+            return;
+        }
         requireUnusedName(statement.definition().name(), statement.position());
         tables.put(statement.definition().name(), statement.definition());
     }
 
     /** Adds a view without validating it. */
     public void addView(Statement.CreateView statement) {
-        requireUnusedName(statement.name(), statement.position());
+        if (statement.onExisting() == Statement.OnExisting.FAIL || !viewTexts.containsKey(statement.name())) {
+            requireUnusedName(statement.name(), statement.position());
+        } else if (statement.onExisting() == Statement.OnExisting.SKIP) {
+            return;
+        }
         viewTexts.put(statement.name(), statement.select().text());
     }
 

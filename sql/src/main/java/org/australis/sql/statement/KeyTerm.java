@@ -59,6 +59,23 @@ record KeyTerm(List<Integer> columns, @Nullable KeyTolerance tolerance) {
         return new KeyTerm(columns, new KeyTolerance(columns, parseAngle(limit, names)));
     }
 
+    /** Returns a text that {@link #parseTerm} reads back. */
+    String formatTerm(Schema schema) {
+        Field first = schema.getField(columns.getFirst());
+        if (tolerance == null) {
+            return first.name();
+        }
+        String limit = tolerance.limit().toPlainString();
+        if (columns.size() == 2) {
+            return "(" + first.name() + ", "
+                    + schema.getField(columns.getLast()).name() + ") WITHIN " + limit + "deg";
+        }
+        boolean isDuration =
+                first.type().kind() == Kind.TIMESTAMP || first.type().kind() == Kind.INTERVAL;
+        return first.name() + " WITHIN "
+                + (isDuration ? Durations.formatDuration(tolerance.limit().longValueExact()) : limit);
+    }
+
     private static int resolveColumn(String name, Schema schema) {
         if (schema.indexOf(name) < 0) {
             throw AustralisException.invalid("key column '" + name + "' is not a column of the query's result");

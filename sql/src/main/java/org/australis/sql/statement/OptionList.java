@@ -39,12 +39,7 @@ final class OptionList {
 
         cursor.expectToken("(");
         do {
-            Token name = cursor.readValue("an option name");
-            if (!knownNames.contains(name.getLowerCaseText())) {
-                throw name.position()
-                        .createError("unknown option " + name.formatForMessage() + "; expected one of "
-                                + String.join(", ", knownNames));
-            }
+            Token name = readName(cursor, knownNames);
             cursor.expectToken("=");
             if (cursor.peekToken(1).kind() == Token.Kind.STRING) {
                 cursor.acceptTokens("TIMESTAMP");
@@ -53,6 +48,16 @@ final class OptionList {
         } while (cursor.acceptTokens(","));
         cursor.expectToken(")");
         return options;
+    }
+
+    static Token readName(TokenCursor cursor, List<String> knownNames) {
+        Token name = cursor.readValue("an option name");
+        if (!knownNames.contains(name.getLowerCaseText())) {
+            throw name.position()
+                    .createError("unknown option " + name.formatForMessage() + "; expected one of "
+                            + String.join(", ", knownNames));
+        }
+        return name;
     }
 
     private void addOption(Token name, Token value) {

@@ -1,6 +1,8 @@
 package org.australis.sql.statement;
 
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.australis.core.schema.TableDefinition;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
@@ -15,7 +17,7 @@ public sealed interface Statement {
     Position position();
 
     /** CREATE TABLE or CREATE REFERENCE TABLE. */
-    record CreateTable(Position position, TableDefinition definition) implements Statement {}
+    record CreateTable(Position position, TableDefinition definition, OnExisting onExisting) implements Statement {}
 
     /**
      * CREATE STREAM.
@@ -30,7 +32,8 @@ public sealed interface Statement {
             @Nullable String region,
             String site,
             StartOption start,
-            boolean paused)
+            boolean paused,
+            OnExisting onExisting)
             implements Statement {}
 
     /** ALTER STREAM. */
@@ -47,15 +50,25 @@ public sealed interface Statement {
     /** ALTER TABLE ... FORCE RECOVERY IN REGION: overrides the trust rule of an ingest partition. */
     record ForceRecovery(Position position, String table, String region) implements Statement {}
 
-    /** ALTER TABLE ... SET, with the changed options by lower-case name. */
-    record AlterTable(Position position, String table, Map<String, String> options) implements Statement {}
-
-    /** CREATE VIEW. A catalog stores {@code select.text()}. */
-    record CreateView(Position position, String name, SqlText select) implements Statement {}
-
-    /** CREATE QUERY, or with {@code orReplace}, CREATE OR REPLACE QUERY. */
-    record CreateQuery(Position position, String name, QueryOptions options, SqlText select, boolean orReplace)
+    /** ALTER TABLE ... SET or RESET. The names of options are lower case. */
+    record AlterTable(Position position, String table, Map<String, String> options, List<String> removedOptions)
             implements Statement {}
+
+    /**
+     * CREATE VIEW. A catalog stores {@code select.text()}.
+     *
+     * @param boundary the exact boundary at which a replacement switches the view's readers, or empty if the statement chooses it
+     */
+    record CreateView(Position position, String name, SqlText select, OnExisting onExisting, OptionalLong boundary)
+            implements Statement {}
+
+    /** CREATE QUERY. */
+    record CreateQuery(Position position, String name, QueryOptions options, SqlText select, OnExisting onExisting)
+            implements Statement {
+        public boolean orReplace() {
+            return onExisting == OnExisting.REPLACE;
+        }
+    }
 
     /** ALTER QUERY ... RESUME: restarts the failed replicas of a query from their checkpoints. */
     record ResumeQuery(Position position, String name) implements Statement {}
@@ -83,6 +96,25 @@ public sealed interface Statement {
 
     /** SHOW. */
     record Show(Position position, ShowTarget target) implements Statement {}
+
+    /** SHOW CREATE. */
+    record ShowCreate(Position position, ObjectKind kind, String name) implements Statement {}
+
+    /** What CREATE does if its name is in use. */
+    enum OnExisting {
+        FAIL,
+        /** IF NOT EXISTS. */
+        SKIP,
+        /** OR REPLACE. */
+        REPLACE
+    }
+
+    /** What SHOW CREATE describes. */
+    enum ObjectKind {
+        TABLE,
+        VIEW,
+        QUERY
+    }
 
     /** What ALTER STREAM and ALTER SITE do. */
     enum StreamAction {

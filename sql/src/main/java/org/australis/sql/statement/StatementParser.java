@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -11,6 +13,7 @@ import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Placement;
+import org.australis.sql.statement.Statement.OnExisting;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
 import org.australis.sql.syntax.Token;
@@ -90,6 +93,13 @@ public final class StatementParser {
         if (cursor.acceptTokens("EXPLAIN")) {
             return parseExplain(position);
         }
+        if (cursor.acceptTokens("SHOW", "CREATE")) {
+            Statement.ObjectKind kind = cursor.acceptTokens("REFERENCE", "TABLE")
+                    ? Statement.ObjectKind.TABLE
+                    : parseKeyword(Statement.ObjectKind.values());
+            return new Statement.ShowCreate(
+                    position, kind, parseObjectName(kind.name().toLowerCase(Locale.ROOT)));
+        }
         if (cursor.acceptTokens("SHOW")) {
             return new Statement.Show(position, parseKeyword(Statement.ShowTarget.values()));
         }
@@ -106,28 +116,50 @@ public final class StatementParser {
     private Statement parseCreate(Position position) {
         boolean reference = cursor.acceptTokens("REFERENCE", "TABLE");
         if (reference || cursor.acceptTokens("TABLE")) {
+            OnExisting onExisting = parseIfNotExists();
             return new Statement.CreateTable(
-                    position, TableParser.parseDefinition(cursor, position, parseObjectName("table"), reference));
+                    position,
+                    TableParser.parseDefinition(cursor, position, parseObjectName("table"), reference),
+                    onExisting);
         }
         if (cursor.acceptTokens("STREAM")) {
             return parseCreateStream(position);
         }
         if (cursor.acceptTokens("VIEW")) {
-            String name = parseObjectName("view");
-            cursor.expectToken("AS");
-            return new Statement.CreateView(position, name, parseSelect());
+            return parseCreateView(position, parseIfNotExists());
         }
         if (cursor.acceptTokens("QUERY")) {
-            return parseCreateQuery(position, false);
+            return parseCreateQuery(position, parseIfNotExists());
         }
         if (cursor.acceptTokens("OR", "REPLACE")) {
-            cursor.expectToken("QUERY");
-            return parseCreateQuery(position, true);
+            if (cursor.acceptTokens("VIEW")) {
+                return parseCreateView(position, OnExisting.REPLACE);
+            }
+            if (cursor.acceptTokens("QUERY")) {
+                return parseCreateQuery(position, OnExisting.REPLACE);
+            }
+            throw cursor.createSyntaxError("QUERY or VIEW");
         }
         throw cursor.createSyntaxError("TABLE, REFERENCE TABLE, STREAM, VIEW or QUERY");
     }
 
+    private OnExisting parseIfNotExists() {
+        if (!cursor.acceptTokens("IF", "NOT")) {
+            return OnExisting.FAIL;
+        }
+        cursor.expectToken("EXISTS");
+        return OnExisting.SKIP;
+    }
+
+    private Statement parseCreateView(Position position, OnExisting onExisting) {
+        String name = parseObjectName("view");
+        OptionList options = OptionList.parseOptions(cursor, List.of("boundary"));
+        cursor.expectToken("AS");
+        return new Statement.CreateView(position, name, parseSelect(), onExisting, options.findTimestamp("boundary"));
+    }
+
     private Statement parseCreateStream(Position position) {
+        OnExisting onExisting = parseIfNotExists();
         String name = parseStreamName("stream");
         cursor.expectToken("INTO");
         String table = parseObjectName("table");
@@ -140,14 +172,15 @@ public final class StatementParser {
                 options.findText("region"),
                 site == null ? "" : validateStreamName(site, "site"),
                 options.getStart(),
-                options.getBoolean("paused"));
+                options.getBoolean("paused"),
+                onExisting);
     }
 
-    private Statement.CreateQuery parseCreateQuery(Position position, boolean orReplace) {
+    private Statement.CreateQuery parseCreateQuery(Position position, OnExisting onExisting) {
         String name = parseObjectName("query");
         QueryOptions options = parseQueryOptions(position);
         cursor.expectToken("AS");
-        return new Statement.CreateQuery(position, name, options, parseSelect(), orReplace);
+        return new Statement.CreateQuery(position, name, options, parseSelect(), onExisting);
     }
 
     private QueryOptions parseQueryOptions(Position position) {
@@ -190,10 +223,13 @@ public final class StatementParser {
         if (cursor.acceptTokens("TABLE")) {
             String table = parseObjectName("table");
             if (cursor.acceptTokens("SET")) {
-                return new Statement.AlterTable(position, table, TableParser.parseChangedOptions(cursor));
+                return new Statement.AlterTable(position, table, TableParser.parseChangedOptions(cursor), List.of());
+            }
+            if (cursor.acceptTokens("RESET")) {
+                return new Statement.AlterTable(position, table, Map.of(), TableParser.parseRemovedOptions(cursor));
             }
             if (!cursor.acceptTokens("FORCE")) {
-                throw cursor.createSyntaxError("SET or FORCE");
+                throw cursor.createSyntaxError("SET, RESET or FORCE");
             }
             List.of("RECOVERY", "IN", "REGION").forEach(cursor::expectToken);
             return new Statement.ForceRecovery(position, table, parseStreamName("region"));
@@ -230,7 +266,7 @@ public final class StatementParser {
             return new Statement.AnalyzeQuery(position, parseObjectName("query"));
         }
         if (cursor.acceptTokens("CREATE", "QUERY") || cursor.acceptTokens("CREATE", "OR", "REPLACE", "QUERY")) {
-            Statement.CreateQuery query = parseCreateQuery(position, false);
+            Statement.CreateQuery query = parseCreateQuery(position, parseIfNotExists());
             return new Statement.ExplainSelect(position, query.options(), query.select());
         }
         if (isAtSelect()) {

@@ -3,7 +3,6 @@ package org.australis.sql.statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,8 +22,8 @@ import org.australis.sql.syntax.TypeParser;
 
 /** Parses the column list and the options of CREATE TABLE. */
 final class TableParser {
-    private static final int MAX_COLUMN_COUNT = 1000;
-    private static final List<String> LAYOUT_OPTIONS =
+    static final int MAX_COLUMN_COUNT = 1000;
+    static final List<String> LAYOUT_OPTIONS =
             List.of("delimiter", "columns", "null", "comment", OptionList.SET_OPTION);
     private static final List<String> STREAM_TABLE_OPTIONS = Stream.concat(
                     Stream.of(
@@ -37,6 +36,9 @@ final class TableParser {
                             "marker_time"),
                     LAYOUT_OPTIONS.stream())
             .toList();
+    private static final List<String> ALTERABLE_OPTIONS = STREAM_TABLE_OPTIONS.stream()
+            .filter(option -> !option.endsWith("_column"))
+            .toList();
     private static final List<DataType.Kind> NAME_KINDS =
             List.of(DataType.Kind.INT, DataType.Kind.BIGINT, DataType.Kind.VARCHAR);
 
@@ -46,13 +48,7 @@ final class TableParser {
         PrimaryKeyClause keyClause = new PrimaryKeyClause();
         Schema schema = parseColumns(cursor, keyClause);
         OptionList options = OptionList.parseOptions(cursor, reference ? LAYOUT_OPTIONS : STREAM_TABLE_OPTIONS);
-        Map<String, String> remainingOptions = new TreeMap<>();
-        for (String option : STREAM_TABLE_OPTIONS) {
-            String value = options.findText(option);
-            if (value != null && !option.endsWith("_column")) {
-                remainingOptions.put(option, value);
-            }
-        }
+        Map<String, String> remainingOptions = collectAlterableOptions(options);
         if (reference) {
             keyClause.requireAbsent(
                     "a reference table has no versions; remove the PRIMARY KEY, or use CREATE TABLE with a time column");
@@ -82,11 +78,38 @@ final class TableParser {
                 name, new Schema(fields), false, timeColumn, streamColumn, siteColumn, remainingOptions, primaryKey);
     }
 
+    private static boolean parseNullability(TokenCursor cursor) {
+        return cursor.acceptTokens("NULL") || !cursor.acceptTokens("NOT", "NULL");
+    }
+
     /** Parses the list of ALTER TABLE ... SET. */
     static Map<String, String> parseChangedOptions(TokenCursor cursor) {
-        OptionList options = OptionList.parseList(cursor, List.of(ClockSkew.OPTION));
+        OptionList options = OptionList.parseList(cursor, ALTERABLE_OPTIONS);
         options.getLimit(ClockSkew.OPTION);
-        return Map.of(ClockSkew.OPTION, Objects.requireNonNull(options.findText(ClockSkew.OPTION)));
+        options.getLimit("retention");
+        return collectAlterableOptions(options);
+    }
+
+    /** Parses the list of ALTER TABLE ... RESET. */
+    static List<String> parseRemovedOptions(TokenCursor cursor) {
+        List<String> names = new ArrayList<>();
+        cursor.expectToken("(");
+        do {
+            names.add(OptionList.readName(cursor, ALTERABLE_OPTIONS).getLowerCaseText());
+        } while (cursor.acceptTokens(","));
+        cursor.expectToken(")");
+        return names;
+    }
+
+    private static Map<String, String> collectAlterableOptions(OptionList options) {
+        Map<String, String> values = new TreeMap<>();
+        for (String option : ALTERABLE_OPTIONS) {
+            String value = options.findText(option);
+            if (value != null) {
+                values.put(option, value);
+            }
+        }
+        return values;
     }
 
     private static Schema parseColumns(TokenCursor cursor, PrimaryKeyClause keyClause) {
@@ -115,7 +138,7 @@ final class TableParser {
             }
             DataType type = TypeParser.parseColumnType(cursor);
             keyClause.acceptColumnConstraint(cursor, name);
-            boolean nullable = cursor.acceptTokens("NULL") || !cursor.acceptTokens("NOT", "NULL");
+            boolean nullable = parseNullability(cursor);
             keyClause.acceptColumnConstraint(cursor, name);
             schema = schema.append(List.of(new Field(name.text(), type.withNullable(nullable))));
         } while (cursor.acceptTokens(","));

@@ -108,7 +108,8 @@ class StatementParserTest {
     void parsesAdministrativeStatements() {
         assertThat(parseStatement(
                         "CREATE STREAM 'B7' INTO T WITH (region = 'r05', site = 24, paused = true, start = earliest)"))
-                .isEqualTo(new Statement.CreateStream(START, "B7", "t", "r05", "24", new StartOption.Earliest(), true));
+                .isEqualTo(new Statement.CreateStream(
+                        START, "B7", "t", "r05", "24", new StartOption.Earliest(), true, Statement.OnExisting.FAIL));
         assertThat(parseStatement("ALTER STREAM '7' INTO t PAUSE"))
                 .isEqualTo(new Statement.AlterStream(START, "7", "t", Statement.StreamAction.PAUSE));
         assertThat(parseStatement("ALTER TABLE T FORCE RECOVERY IN REGION 'r05'"))
