@@ -24,7 +24,7 @@ def test_state_file_resumes_in_each_version_but_not_in_a_recreated_query(client:
     create_table(client, "versions")
     writer = client.open_writer("versions", "s")
     for index in range(3):
-        client.execute_sql("CREATE OR REPLACE QUERY versions_all AS SELECT n FROM versions")
+        client.execute_sql(f"CREATE OR REPLACE QUERY versions_all AS SELECT n FROM versions WHERE n <= {index}")
         until = START + (index + 1) * SECOND
         writer.send_rows([{"ts": until - SECOND / 2, "n": index}], until)
         alerts = client.subscribe_alerts("versions_all", state_file=tmp_path / "state", until=until)
@@ -39,7 +39,7 @@ def test_subscription_reconnects_to_a_replaced_query(client: Client) -> None:
     create_table(client, "reconnected")
     client.execute_sql("CREATE QUERY reconnected_all AS SELECT n FROM reconnected")
     first_version = client.describe_query("reconnected_all")
-    client.execute_sql("CREATE OR REPLACE QUERY reconnected_all AS SELECT n FROM reconnected")
+    client.execute_sql("CREATE OR REPLACE QUERY reconnected_all AS SELECT n FROM reconnected WHERE n > 0")
     writer = client.open_writer("reconnected", "s")
     writer.send_rows([{"ts": START, "n": 7}])
     writer.close_streams()

@@ -357,7 +357,11 @@ class HttpApiTest {
         String definition = " QUERY " + name + " AS SELECT ts FROM " + name;
         post("/v1/sql", "CREATE TABLE " + name + " (ts TIMESTAMP(6) NOT NULL); CREATE" + definition);
         String earlierPath = fetchVersionedSqlPath();
-        assertThat(post("/v1/sql", creationPrefix.formatted(name) + definition).statusCode())
+        assertThat(post(
+                                "/v1/sql",
+                                creationPrefix.formatted(name) + definition
+                                        + " WHERE ts > TIMESTAMP '2000-01-01 00:00:00'")
+                        .statusCode())
                 .isEqualTo(200);
         String delayedSql = delayedFormat.formatted(name);
 

@@ -103,7 +103,8 @@ class ClockSkewTest {
             script.sendSecond(1, second);
         }
         script.waitUntilStable(reader, rowCount);
-        script.cluster.executeSql("CREATE OR REPLACE QUERY record WITH (retention = '30d') AS " + SELECT);
+        script.cluster.executeSql(
+                "CREATE OR REPLACE QUERY record WITH (retention = '30d', max_delay = '3001ms') AS " + SELECT);
 
         script.commitSegment(1, rowCount, SECOND_IN_2072 + 1, new Reading(SECOND_IN_2072, -1));
         if (closesStream) {

@@ -19,20 +19,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DelayedScriptTest {
     private static final String NEWER_SELECT = "SELECT 2 * amount AS amount FROM readings";
 
+    /** Each round formats the prefix with another number. Without a use of it, the later replacement can be an unchanged one. */
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "DROP QUERY IF EXISTS q PURGE; CREATE QUERY q WITH (regions = 'r2,r3')",
-                "CREATE OR REPLACE QUERY q"
+                "CREATE OR REPLACE QUERY q",
+                "CREATE OR REPLACE QUERY q WITH (max_delay = '%dms')"
             })
-    void resumedCoordinatorDoesNotChangeANewerQuery(String scriptPrefix) {
+    void resumedCoordinatorDoesNotChangeANewerQuery(String prefixFormat) {
         ScriptedCluster script = ScriptedCluster.startWithStreams(1, 0);
         script.createStream(ScriptedCluster.READINGS, 3);
-        script.cluster.executeSql(scriptPrefix + " AS SELECT amount FROM readings");
+        script.cluster.executeSql(prefixFormat.formatted(3000) + " AS " + NEWER_SELECT);
         String coordinator = script.cluster.getConfig().catalogVoters().getFirst();
         Endpoint oldClient = script.cluster.createClient("old-client", "r1");
         Endpoint newClient = script.cluster.createClient("new-client", "r3");
         for (long delayNanos = 10 * MILLISECOND; delayNanos < SECOND; delayNanos *= 2) {
+            String scriptPrefix = prefixFormat.formatted(3000 + delayNanos / MILLISECOND);
             CompletableFuture<?> oldScript = RemoteScript.execute(
                     oldClient, coordinator, AdminMethods.EXECUTE_SQL, scriptPrefix + " AS SELECT amount FROM readings");
             script.world.runFor(delayNanos);

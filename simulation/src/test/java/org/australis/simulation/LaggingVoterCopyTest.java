@@ -25,7 +25,8 @@ class LaggingVoterCopyTest {
         assertThat(script.cluster.listMembers(READINGS, "r3")).isNotEmpty();
 
         assertThat(script.cluster
-                        .executeSql("CREATE OR REPLACE QUERY " + name + " AS SELECT amount FROM " + READINGS)
+                        .executeSql("CREATE OR REPLACE QUERY " + name
+                                + " WITH (max_delay = '3001ms') AS SELECT amount FROM " + READINGS)
                         .results()
                         .getFirst()
                         .message())

@@ -20,7 +20,7 @@ class QueryIdentityTest {
         long firstId = describeQuery(script).id();
         assertThatThrownBy(() -> putQuery(script, "amount WITHIN 1")).hasMessageContaining("same option key");
         script.commitSegment(1, 0, 10, new Reading(5, 1));
-        putQuery(script, "amount within 0.50");
+        putQuery(script, "amount within 0.50", 3001);
         script.commitSegment(1, 10, 20);
         putQuery(script, "amount WITHIN 0.5");
         script.commitSegment(1, 20, 60);
@@ -43,8 +43,12 @@ class QueryIdentityTest {
     }
 
     private static void putQuery(ScriptedCluster script, String key) {
-        script.cluster.executeSql("CREATE OR REPLACE QUERY amounts WITH (retention = '20s', key = '" + key
-                + "') AS SELECT amount FROM readings");
+        putQuery(script, key, 3000);
+    }
+
+    private static void putQuery(ScriptedCluster script, String key, int maxDelayMillis) {
+        script.cluster.executeSql("CREATE OR REPLACE QUERY amounts WITH (retention = '20s', max_delay = '"
+                + maxDelayMillis + "ms', key = '" + key + "') AS SELECT amount FROM readings");
     }
 
     private static QueryDescription describeQuery(ScriptedCluster script) {

@@ -140,7 +140,7 @@ class QueryReplacementTest {
         script.cluster.executeSql("ALTER STREAM '1' INTO readings CLOSE");
         assertThatThrownBy(
                         () -> script.cluster.executeSql(
-                                "CREATE OR REPLACE QUERY sums WITH (key = 'stream_id') AS SELECT stream_id, amount FROM readings"))
+                                "CREATE OR REPLACE QUERY sums WITH (key = 'stream_id', max_delay = '3001ms') AS SELECT stream_id, amount FROM readings"))
                 .hasMessageContaining("its record has ended");
         assertThat(script.cluster.getCatalog().list(QueryEntry.KIND)).hasSize(1);
     }

@@ -37,7 +37,7 @@ class RecordCursorTest {
                 .collect(Collectors.toMap(
                         name -> name,
                         name -> script.world.getProcess(name).getDisk().copy()));
-        script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + SELECT);
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (max_delay = '3001ms') AS " + SELECT);
         long lostId = getQueryId("q");
         commitSpan(10, 20);
         script.waitUntilStable(reader, 20);
@@ -158,10 +158,10 @@ class RecordCursorTest {
 
     @Test
     void spanOfAnExpiredVersionIsAnError() {
-        String statement = "CREATE OR REPLACE QUERY q WITH (retention = '20s') AS " + SELECT;
-        script.cluster.executeSql(statement);
+        String statement = "CREATE OR REPLACE QUERY q WITH (retention = '20s', max_delay = '%dms') AS " + SELECT;
+        script.cluster.executeSql(statement.formatted(3000));
         commitSpan(0, 10);
-        script.cluster.executeSql(statement);
+        script.cluster.executeSql(statement.formatted(3001));
         for (int second = 10; second < 100; second += 10) {
             commitSpan(second, second + 10);
             script.world.runFor(10 * SECOND);
@@ -189,7 +189,7 @@ class RecordCursorTest {
         script.createQuery("q", EARLIEST, SELECT);
         commitSpan(0, 10);
         script.commitSegment(1, 10, 20);
-        script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + SELECT);
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (max_delay = '3001ms') AS " + SELECT);
         script.world.runFor(3 * SECOND);
         assertThat(fetchStatus().stableFrontier()).isEqualTo(10 * SECOND);
 

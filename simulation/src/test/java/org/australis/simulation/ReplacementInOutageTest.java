@@ -18,7 +18,7 @@ class ReplacementInOutageTest {
     void replaceQueryInOutage() {
         script.commitSegment(2, 0, 2);
         sendSeconds(0, 5);
-        script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + SELECT);
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (max_delay = '3001ms') AS " + SELECT);
     }
 
     @Test

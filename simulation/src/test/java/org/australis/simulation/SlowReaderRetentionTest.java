@@ -30,7 +30,8 @@ class SlowReaderRetentionTest {
         reader.getSubscription().pause();
         sendSeconds(5);
         if (isReplaced) {
-            script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (retention = '10s') AS " + SELECT);
+            script.cluster.executeSql(
+                    "CREATE OR REPLACE QUERY q WITH (retention = '10s', max_delay = '3001ms') AS " + SELECT);
         }
         sendSeconds(90);
         reader.getSubscription().resume();

@@ -18,7 +18,7 @@ class SparseSegmentTest {
         script.commitSegment(2, 0, 1);
         script.commitSegment(1, 0, 3);
         script.world.runFor(4 * SECOND);
-        script.cluster.executeSql("CREATE OR REPLACE QUERY q AS " + SELECT);
+        script.cluster.executeSql("CREATE OR REPLACE QUERY q WITH (max_delay = '3001ms') AS " + SELECT);
         script.world.runFor(2 * SECOND);
 
         script.sendSecond(1, 3);

@@ -176,8 +176,9 @@ class StreamMembershipTest {
         ScriptedCluster script = new ScriptedCluster(1, new Topology(4, 2, 1));
         createStream(script, READINGS, 1, "r4");
         createStream(script, READINGS, 2, "r4");
-        String unrelated = "QUERY unrelated WITH (regions = 'r1,r2') AS SELECT amount FROM readings";
-        script.cluster.executeSql("CREATE " + unrelated);
+        String unrelated =
+                "QUERY unrelated WITH (regions = 'r1,r2', max_delay = '%dms') AS SELECT amount FROM readings";
+        script.cluster.executeSql("CREATE " + unrelated.formatted(3000));
         RecordReader reader = script.createQuery("stream_ids", "regions = 'r4,r1'", "SELECT stream_id FROM readings");
         script.commitSegment(1, 0, 20);
         script.commitSegment(2, 0, replacementFails ? 20 : 10);
@@ -187,13 +188,13 @@ class StreamMembershipTest {
         script.world.runFor(10 * SECOND);
         if (replacementFails) {
             script.world.getNetwork().isolate("r4");
-            assertThatThrownBy(() -> script.cluster.executeSql("CREATE OR REPLACE " + unrelated))
+            assertThatThrownBy(() -> script.cluster.executeSql("CREATE OR REPLACE " + unrelated.formatted(3001)))
                     .hasMessageContaining("is unavailable");
             script.world.runFor(5 * SECOND);
             script.world.getNetwork().heal();
             script.world.runFor(5 * SECOND);
         } else {
-            script.cluster.executeSql("CREATE OR REPLACE " + unrelated);
+            script.cluster.executeSql("CREATE OR REPLACE " + unrelated.formatted(3001));
         }
         script.cluster.executeSql("CREATE STREAM '3' INTO readings WITH (region = 'r4', start = 'earliest')");
         long start = script.cluster

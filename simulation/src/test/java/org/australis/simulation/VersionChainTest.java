@@ -30,12 +30,12 @@ class VersionChainTest extends FailingQueryFixture {
     @Test
     void trimmedMiddleVersionExpiresItsPredecessor() {
         script.createStream(READINGS, 2);
-        String statement = "CREATE OR REPLACE QUERY q WITH (retention = '20s') AS " + SELECT;
-        script.cluster.executeSql(statement);
+        String statement = "CREATE OR REPLACE QUERY q WITH (retention = '20s', max_delay = '%dms') AS " + SELECT;
+        script.cluster.executeSql(statement.formatted(3000));
         sendSeconds(5);
-        script.cluster.executeSql(statement);
+        script.cluster.executeSql(statement.formatted(3001));
         sendSeconds(60);
-        script.cluster.executeSql(statement);
+        script.cluster.executeSql(statement.formatted(3002));
         sendSeconds(5);
         script.commitSegment(2, 0, nextSecond);
         script.world.runFor(90 * SECOND);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * type, and its default in a compact constructor.
  *
  * @param retentionNanos how much event time of the record to keep, or {@code Timestamps.END}
- * @param declaredOptions the WITH clause by lower-case name, without {@code boundary}; null if a catalog format before 7 stored the query
+ * @param declaredOptions the WITH clause by lower-case name; null if a catalog format before 7 stored the query
  */
 public record QuerySettings(
         long maxDelayNanos, long retentionNanos, @Nullable Map<String, String> declaredOptions) {

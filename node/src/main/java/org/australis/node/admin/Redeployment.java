@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
@@ -85,6 +86,7 @@ record Redeployment(CatalogDraft draft, ClusterConfig config) {
         // As for a view. This entry is small, and no replica reads it.
         draft.putCompanionEntry(
                 QueryIdentityEntry.KIND, existing.name(), QueryIdentityEntry.resolveIdentity(snapshot, existing));
+        
         return "query " + existing.name() + " is unchanged";
     }
 
@@ -114,16 +116,26 @@ record Redeployment(CatalogDraft draft, ClusterConfig config) {
         }
     }
 
-    /** A new timestamp in the option start or boundary requests a new version, and a repeated one does not. */
-    private static boolean hasSameSpan(QueryOptions options, QueryEntry query) {
+    /**
+     * A new timestamp in the option start or boundary requests a new version, and a repeated one does not. So does the removal of one
+     * that may still delay the version.
+     */
+    private boolean hasSameSpan(QueryOptions options, QueryEntry query) {
         Map<String, String> storedOptions =
                 Objects.requireNonNullElse(query.settings().declaredOptions(), Map.of());
-        return options.boundary().orElse(query.span().from()) == query.span().from()
-                && (!(options.start() instanceof StartOption.At(long start))
-                        || start == query.start()
-                        || Objects.equals(
-                                storedOptions.get("start"),
-                                options.declaredOptions().get("start")));
+        Predicate<String> isRepeated = name -> Objects.equals(
+                storedOptions.get(name), options.declaredOptions().get(name));
+        if (isRepeated.test("start") && isRepeated.test("boundary")) {
+            return true;
+        }
+        boolean hasTimestamp = storedOptions.containsKey("boundary")
+                || !storedOptions.getOrDefault("start", "latest").matches("(?i)latest|earliest");
+        return !(hasTimestamp
+                        && QueryReplacer.listFencedVersions(draft.getSnapshot(), query)
+                                        .size()
+                                > 1)
+                && options.boundary().isEmpty()
+                && (!(options.start() instanceof StartOption.At(long start)) || start == query.start());
     }
 
     private static boolean hasSameSettings(QueryOptions options, QueryEntry query) {

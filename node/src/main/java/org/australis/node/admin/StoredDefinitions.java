@@ -53,7 +53,10 @@ final class StoredDefinitions {
 
     private static Map<String, String> resolveOptions(QueryEntry query, CatalogSnapshot snapshot) {
         Map<String, String> declaredOptions = query.settings().declaredOptions();
-        return declaredOptions == null ? inferOptions(query, snapshot) : new TreeMap<>(declaredOptions);
+        Map<String, String> options =
+                declaredOptions == null ? inferOptions(query, snapshot) : new TreeMap<>(declaredOptions);
+        options.remove("boundary");
+        return options;
     }
 
     /** Returns the options that the entry of an earlier release shows. The regions and SCATTERED are not among them. */

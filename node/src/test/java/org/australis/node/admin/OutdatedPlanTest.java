@@ -12,6 +12,7 @@ import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.RestoreEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.australis.protocol.admin.ClusterStatus;
@@ -108,8 +109,14 @@ class OutdatedPlanTest {
 
     @Test
     void queryDoesNotAdoptALaterDefinitionOfItsView() {
-        cluster.executeSql("CREATE QUERY q AS " + SELECT_CELL + "bright; DROP VIEW bright;"
-                + "CREATE VIEW bright AS SELECT * FROM events WHERE snr > 6");
+        cluster.executeSql("CREATE QUERY q AS " + SELECT_CELL + "bright");
+        // Earlier releases could drop and create the view of a running query.
+        Transaction transaction = Transaction.create();
+        transaction.put(
+                ViewEntry.KIND,
+                "bright",
+                new ViewEntry("bright", "SELECT * FROM events WHERE snr > 6", List.of("events")));
+        cluster.await(cluster.getNode("r01-n01").getCatalog().submit(transaction));
         QueryEntry expected = storeFormerPlan("HEALPIX_V2", "HEALPIX");
 
         restartNodes();

@@ -81,11 +81,11 @@ final class OptionList {
         return value == null ? null : value.text();
     }
 
-    /** Returns the text of each option by name, apart from {@code omittedName}. */
-    Map<String, String> getTextsExcept(String omittedName) {
+    /** Returns the text of each option by name. */
+    Map<String, String> getTexts() {
         Map<String, String> texts = new TreeMap<>();
         values.forEach((name, value) -> texts.put(name, value.text()));
-        texts.remove(omittedName);
+
         return texts;
     }
 

@@ -21,7 +21,7 @@ import org.australis.sql.syntax.Position;
  * @param keyTerms the text of each {@link KeyTerm}; empty for all columns
  * @param retentionNanos {@code Timestamps.END} if unlimited
  * @param keyPosition the position of the {@code key} option's value
- * @param declaredOptions the text of each given option by lower-case name, without {@code boundary}
+ * @param declaredOptions the text of each given option by lower-case name
  */
 public record QueryOptions(
         long maxDelayNanos,

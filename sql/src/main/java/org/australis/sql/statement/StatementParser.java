@@ -205,7 +205,7 @@ public final class StatementParser {
                 options.getList("key"),
                 options.getLimit("retention"),
                 key == null ? position : key.position(),
-                options.getTextsExcept("boundary"));
+                options.getTexts());
     }
 
     private Statement parseAlter(Position position) {
