@@ -161,7 +161,8 @@ def test_full_alert_triggers_once_per_burst_through_a_split_a_kill_and_a_replace
 
         inject_bursts(3)
         time.sleep(BLOCK_SECONDS)
-        [result] = client.execute_sql(recipe.replace("CREATE QUERY", "CREATE OR REPLACE QUERY"))
+        replacement = recipe.replace("CREATE QUERY", "CREATE OR REPLACE QUERY")
+        [result] = client.execute_sql(replacement.replace("WITH (", "WITH (retention = '365d', ", 1))
         assert result.message.startswith("replaced")
         wait_for_triggers(3)
         wait_for_changes("confirmed", BURST_COUNT, [command_file, python_file])
