@@ -29,12 +29,9 @@ import org.australis.ingest.IngestService;
 import org.australis.ingest.StreamAdministration;
 import org.australis.node.admin.AdminService;
 import org.australis.node.admin.CatalogMemory;
-import org.australis.node.admin.DrainFencer;
-import org.australis.node.admin.PlanUpgrader;
-import org.australis.node.admin.QueryRecoverer;
 import org.australis.node.admin.RecordRecomputer;
 import org.australis.node.admin.StatusService;
-import org.australis.node.admin.VersionCleaner;
+import org.australis.node.admin.VersionController;
 import org.australis.node.select.StoredData;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.transport.Endpoint;
@@ -115,10 +112,7 @@ public final class ClusterNode {
         new AdminService(endpoint, catalog, streams, status::fetchFragmentStatuses).start();
         new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
         if (voter != null) {
-            new VersionCleaner(endpoint, catalog, status::fetchFragmentStatuses).start();
-            new DrainFencer(endpoint, catalog).start();
-            new PlanUpgrader(endpoint, catalog, voter::isLeader, status::fetchFragmentStatuses).start();
-            new QueryRecoverer(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();
+            new VersionController(endpoint, catalog, voter::isLeader, status::fetchFragmentStatuses).start();
         }
         new LatencyMonitor(endpoint, catalog).start();
     }

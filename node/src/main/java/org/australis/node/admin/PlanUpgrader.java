@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
@@ -28,68 +27,40 @@ import org.slf4j.LoggerFactory;
  * Checks each query that an earlier planner created, and replaces it at a boundary if its SQL now has another plan. If that is
  * impossible, the query fails at a fence. It handles one query per round. See journal/bugs/K14-stored-plans.md.
  */
-public final class PlanUpgrader {
+final class PlanUpgrader {
     private static final Logger LOG = LoggerFactory.getLogger(PlanUpgrader.class);
-
-    private static final long PERIOD_NANOS = Timestamps.SECOND / 2;
-
-    /** A fence that cannot commit delays the stable output of other queries. */
-    private static final long RETRY_DELAY_NANOS = 60 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
     private final Scheduler scheduler;
     private final ReplicatedCatalog catalog;
-    private final BooleanSupplier isLeader;
+
     private final DraftCommitter committer;
     private final QueryReplacer replacer;
     private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
     private int roundCount;
-    private boolean isScheduled;
 
     /** {@code statusFetcher} returns the fragments of a node. */
-    public PlanUpgrader(
+    PlanUpgrader(
             Endpoint endpoint,
             ReplicatedCatalog catalog,
-            BooleanSupplier isLeader,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
         this.catalog = catalog;
-        this.isLeader = isLeader;
+
         this.statusFetcher = statusFetcher;
         scheduler = endpoint.scheduler();
         committer = new DraftCommitter(catalog, scheduler);
         replacer = new QueryReplacer(endpoint, catalog, statusFetcher);
     }
 
-    /** Starts the upgrader. Every voter runs one, and only the leader's acts. It has a timer only while a query is pending. */
-    public void start() {
-        catalog.addListener(_ -> scheduleRound(PERIOD_NANOS));
-        scheduleRound(PERIOD_NANOS);
-    }
-
-    private void scheduleRound(long delayNanos) {
-        if (!isScheduled && !listPendingQueries(catalog.getSnapshot()).isEmpty()) {
-            isScheduled = true;
-            scheduler.schedule(delayNanos, this::runRound);
-        }
-    }
-
-    private void runRound() {
-        List<QueryEntry> queries = listPendingQueries(catalog.getSnapshot());
-        if (queries.isEmpty() || !isLeader.getAsBoolean()) {
-            finishRound(PERIOD_NANOS);
-            return;
-        }
+    /** Takes one step for one of the pending {@code queries}, in turn. */
+    CompletableFuture<Boolean> upgradeNextQuery(List<QueryEntry> queries) {
         QueryEntry query = queries.get(Math.floorMod(roundCount++, queries.size()));
-        Futures.addCallbacks(
+        return Futures.prefixError(
                 QueryNodes.fetchFragments(query, statusFetcher)
                         .thenCompose(nodes -> commitChange(query, draft -> upgradeQuery(draft, query, nodes)))
                         .exceptionallyCompose(error -> recordRefusal(query, Futures.unwrapError(error))),
-                _ -> finishRound(PERIOD_NANOS),
-                error -> {
-                    LOG.warn("Cannot upgrade the plan of query {}: {}", query.name(), error.getMessage());
-                    finishRound(RETRY_DELAY_NANOS);
-                });
+                "query " + query.name());
     }
 
     /** Runs {@code editor} unless {@code query} has changed or is no longer pending. */
@@ -113,11 +84,6 @@ public final class PlanUpgrader {
         }
         PlanComparison refusal = PlanComparison.requireStatement(String.valueOf(error.getMessage()));
         return commitChange(query, draft -> CompletableFuture.completedFuture(putCheck(draft, query, refusal)));
-    }
-
-    private void finishRound(long delayNanos) {
-        isScheduled = false;
-        scheduleRound(delayNanos);
     }
 
     private CompletableFuture<Boolean> upgradeQuery(CatalogDraft draft, QueryEntry query, QueryNodes nodes) {
@@ -205,13 +171,7 @@ public final class PlanUpgrader {
         return true;
     }
 
-    private static List<QueryEntry> listPendingQueries(CatalogSnapshot snapshot) {
-        return snapshot.list(QueryEntry.KIND).stream()
-                .filter(query -> isPending(snapshot, query))
-                .toList();
-    }
-
-    private static boolean isPending(CatalogSnapshot snapshot, QueryEntry query) {
+    static boolean isPending(CatalogSnapshot snapshot, QueryEntry query) {
         if (query.dropped() || query.isRepair() || query.span().to() != Timestamps.END) {
             return false;
         }

@@ -11,13 +11,10 @@ import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.VersionSpan;
-import org.australis.catalog.placement.NodeProbe;
-import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.sql.statement.StartOption;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,58 +23,40 @@ import org.slf4j.LoggerFactory;
  * from the end of the surviving record. Its output equals that of the old version, so it needs no fence. Where the input
  * has been trimmed, it begins later, and the gap is an error for subscribers. Also deletes obsolete failure entries.
  */
-public final class QueryRecoverer {
+final class QueryRecoverer {
     private static final Logger LOG = LoggerFactory.getLogger(QueryRecoverer.class);
 
-    private final Scheduler scheduler;
-    private final ReplicatedCatalog catalog;
     private final DraftCommitter committer;
     private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
-    private boolean isRunning;
 
     /** {@code statusFetcher} returns the fragments of a node. */
-    public QueryRecoverer(
+    QueryRecoverer(
             Scheduler scheduler,
             ReplicatedCatalog catalog,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
-        this.scheduler = scheduler;
-        this.catalog = catalog;
+
         this.statusFetcher = statusFetcher;
         committer = new DraftCommitter(catalog, scheduler);
     }
 
-    /** Starts the recoverer. Every voter runs one, and only the first change of each round commits. */
-    public void start() {
-        catalog.addListener(_ -> runRound());
-        runRound();
+    static boolean hasObsoleteFailures(CatalogSnapshot snapshot) {
+        return !snapshot.list(FailureEntry.KIND).isEmpty()
+                && !listObsoleteEntries(snapshot).isEmpty();
     }
 
-    private void runRound() {
-        CatalogSnapshot snapshot = catalog.getSnapshot();
-        if (isRunning
-                || snapshot.list(FailureEntry.KIND).isEmpty()
-                || (findLostVersion(snapshot) == null
-                        && listObsoleteEntries(snapshot).isEmpty())) {
-            return;
-        }
-        isRunning = true;
-        Futures.addCallbacks(committer.commitDraft(this::editDraft), _ -> finishRound(), error -> {
-            LOG.debug("Cannot recover a query: {}", error.getMessage());
-            scheduler.schedule(NodeProbe.TIMEOUT_NANOS, this::finishRound);
-        });
-    }
-
-    private void finishRound() {
-        isRunning = false;
-        runRound();
+    /** Recovers the first version that is lost in the leader's catalog. */
+    CompletableFuture<Boolean> recoverVersion() {
+        return committer.commitDraft(this::editDraft);
     }
 
     private CompletableFuture<Boolean> editDraft(CatalogDraft draft) {
         listObsoleteEntries(draft.getSnapshot()).forEach(entry -> draft.deleteEntry(FailureEntry.KIND, entry.toName()));
-        QueryEntry version = findLostVersion(draft.getSnapshot());
-        if (version == null) {
+        List<QueryEntry> lostVersions =
+                VersionTransitions.listDueVersions(VersionTransitions.Action.RECOVER, draft.getSnapshot());
+        if (lostVersions.isEmpty()) {
             return CompletableFuture.completedFuture(true);
         }
+        QueryEntry version = lostVersions.getFirst();
         if (version.span().to() != Timestamps.END || version.isRepair()) {
             putRecordEnd(draft, version, Timestamps.END);
 
@@ -149,24 +128,6 @@ public final class QueryRecoverer {
             }
         }
         return result;
-    }
-
-    private static @Nullable QueryEntry findLostVersion(CatalogSnapshot snapshot) {
-        for (QueryEntry version : snapshot.list(QueryEntry.KIND)) {
-            FailureEntry failure = QueryFailures.read(snapshot, version).findQueryFailure();
-            if (!version.dropped()
-                    && failure != null
-                    && (failure.cause() == FailureEntry.Cause.STATE_LOST || isExpendableRepair(snapshot, version))) {
-                return version;
-            }
-        }
-        return null;
-    }
-
-    /** A failed continuation keeps its input until the query is resumed, replaced or dropped. */
-    private static boolean isExpendableRepair(CatalogSnapshot snapshot, QueryEntry entry) {
-        QueryEntry latest = snapshot.find(QueryEntry.KIND, entry.resolveQueryName());
-        return entry.isRepair() && (!entry.continuesFailedVersion() || latest == null || latest.dropped());
     }
 
     /** An evicted node's entry stays while its fragment needs another node, so that it is not chosen again. */

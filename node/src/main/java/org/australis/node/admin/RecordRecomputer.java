@@ -90,7 +90,7 @@ public final class RecordRecomputer implements LostRecordHandler {
 
     /**
      * Returns whether {@code entry} is a recomputation that had finished, and whose result overlaps {@code lostSpan}. One that ends at
-     * {@code Timestamps.END} counts as finished, because {@link VersionCleaner} never ends it.
+     * {@code Timestamps.END} counts as finished, because {@link VersionTransitions} never ends it.
      */
     private static boolean isLostRepair(QueryEntry entry, Span lostSpan) {
         VersionState.Ended recordEnd = entry.findRecordEnd();

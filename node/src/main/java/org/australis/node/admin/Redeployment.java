@@ -86,7 +86,7 @@ record Redeployment(CatalogDraft draft, ClusterConfig config) {
         // As for a view. This entry is small, and no replica reads it.
         draft.putCompanionEntry(
                 QueryIdentityEntry.KIND, existing.name(), QueryIdentityEntry.resolveIdentity(snapshot, existing));
-        
+
         return "query " + existing.name() + " is unchanged";
     }
 

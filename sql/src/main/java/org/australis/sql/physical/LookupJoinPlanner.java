@@ -3,6 +3,7 @@ package org.australis.sql.physical;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.australis.core.schema.DataType;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.engine.plan.Expression;
@@ -10,6 +11,7 @@ import org.australis.engine.plan.Expression.ColumnReference;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PairLimit;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.ScalarFunction;
 import org.australis.engine.plan.TimeColumn;
 import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Lists;
@@ -51,7 +53,7 @@ final class LookupJoinPlanner {
         for (Expression conjunct : conjuncts.condition()) {
             Expression inlined = Expressions.replaceColumns(conjunct, inline);
             JoinKey key = JoinKey.matchKey(inlined, leftCount);
-            if (key != null && key.right() instanceof ColumnReference tableKey) {
+            if (key != null && removeIntegerWidening(key.right()) instanceof ColumnReference tableKey) {
                 keys.add(key.left());
                 tableKeys.add(tableKey.index());
             } else {
@@ -110,6 +112,16 @@ final class LookupJoinPlanner {
                     limit);
         }
         return OperatorPlanner.applySelection(node, result.mapExpressions(columns::mapExpression));
+    }
+
+    /** An INT has the hash of the equal BIGINT, so the column itself can be the key. */
+    private static Expression removeIntegerWidening(Expression key) {
+        return key instanceof Expression.Call call
+                        && call.function() == ScalarFunction.CAST
+                        && call.type().kind() == DataType.Kind.BIGINT
+                        && call.arguments().getFirst().type().kind() == DataType.Kind.INT
+                ? call.arguments().getFirst()
+                : key;
     }
 
     /** Returns a schema that has a NOT NULL column. A versioned table always has one. */
