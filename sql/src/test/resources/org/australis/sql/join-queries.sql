@@ -42,6 +42,10 @@ SELECT a.ts, p.y FROM a LEFT JOIN (SELECT k, COALESCE(x, 0) AS y FROM n) p ON p.
 CREATE QUERY version_by_primary_key AS
 SELECT a.ts, v.ts, v.x, v.tag FROM a LEFT JOIN c FOR SYSTEM_TIME AS OF a.ts AS v ON v.k = a.k AND v.band = a.site;
 
+CREATE QUERY int_keys_that_equal_bigint_expressions AS
+SELECT b.ts, r.x, v.x FROM b JOIN r ON r.k = b.k + 1
+LEFT JOIN c FOR SYSTEM_TIME AS OF b.ts AS v ON v.k = b.k AND v.band = b.k - 1;
+
 CREATE QUERY previous_version_of_each_version AS
 SELECT l.ts, l.x - v.x FROM c l
 JOIN c FOR SYSTEM_TIME AS OF l.ts - INTERVAL '1' MICROSECOND AS v ON v.k = l.k AND v.band = l.band;
