@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.australis.core.io.Scheduler;
 import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
 import org.australis.protocol.source.MemberMessage;
@@ -15,6 +16,9 @@ import org.australis.protocol.source.Term;
 
 /** Holds the segments that a primary has logged, until an announcement shows whether their positions are committed. */
 final class CommitTracker {
+    /** An announcement after a split can settle very many segments, and live ones must not wait for that. */
+    private static final int MAX_SETTLED_COUNT_PER_TASK = 1024;
+
     private record Key(LogPosition position, long segmentId) {}
 
     private record Verdict(PendingSegment segment, MemberMessage.Receipt receipt) {}
@@ -23,10 +27,16 @@ final class CommitTracker {
             new TreeMap<>(Comparator.comparing(Key::position).thenComparingLong(Key::segmentId));
     private final Consumer<PendingSegment> resender;
     private final BiConsumer<PendingSegment, MemberMessage.Receipt> finisher;
+    private final Scheduler scheduler;
+    private boolean isSettlementScheduled;
     private LogOutline committed = LogOutline.EMPTY;
 
     /** {@code resender} gets each segment that a later primary has not adopted, and {@code finisher} the others. */
-    CommitTracker(Consumer<PendingSegment> resender, BiConsumer<PendingSegment, MemberMessage.Receipt> finisher) {
+    CommitTracker(
+            Scheduler scheduler,
+            Consumer<PendingSegment> resender,
+            BiConsumer<PendingSegment, MemberMessage.Receipt> finisher) {
+        this.scheduler = scheduler;
         this.finisher = finisher;
         this.resender = resender;
     }
@@ -68,7 +78,19 @@ final class CommitTracker {
     }
 
     private void settleSegments() {
-        while (!verdicts.isEmpty() && verdicts.firstKey().position().compareTo(committed.getLastPosition()) <= 0) {
+        for (int count = 0;
+                !isSettlementScheduled
+                        && !verdicts.isEmpty()
+                        && verdicts.firstKey().position().compareTo(committed.getLastPosition()) <= 0;
+                count++) {
+            if (count == MAX_SETTLED_COUNT_PER_TASK) {
+                isSettlementScheduled = true;
+                scheduler.execute(() -> {
+                    isSettlementScheduled = false;
+                    settleSegments();
+                });
+                return;
+            }
             Map.Entry<Key, Verdict> entry = verdicts.pollFirstEntry();
             if (committed.contains(entry.getKey().position())) {
                 finisher.accept(entry.getValue().segment(), entry.getValue().receipt());

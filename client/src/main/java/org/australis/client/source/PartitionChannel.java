@@ -42,7 +42,7 @@ final class PartitionChannel implements MemberConnection.Listener {
     private final Map<String, MemberConnection> members = new LinkedHashMap<>();
     private final Set<String> streamSet = new HashSet<>();
     private final List<String> streams = new ArrayList<>();
-    private final CommitTracker commitTracker = new CommitTracker(this::enqueue, this::finishSegment);
+    private final CommitTracker commitTracker;
     private final HistoryDetector historyDetector = new HistoryDetector();
     private final HoleMonitor holeMonitor;
     private final SegmentJoiner joiner;
@@ -83,6 +83,7 @@ final class PartitionChannel implements MemberConnection.Listener {
             int timeColumn,
             List<String> memberNames,
             Consumer<Hole> holeListener) {
+        commitTracker = new CommitTracker(endpoint.scheduler(), this::enqueue, this::finishSegment);
         holeMonitor = new HoleMonitor(holeListener);
         this.endpoint = endpoint;
         this.table = table;

@@ -92,10 +92,10 @@ final class ArrivalLog {
         arrivals.set((int) (index - firstIndex), earlier.joinArrival(arrival, earlier.span()));
     }
 
-    /** Records the progress that follows the present arrivals, which never change again. */
-    void sealArrivals(InputMessage.Progress progress) {
+    /** Records the progress that follows the present arrivals, which never change again. No subscription's cursor is before {@code minIndex}. */
+    void sealArrivals(InputMessage.Progress progress, long minIndex) {
         unsealedIndexes.clear();
-        snapshotsByEndIndex.headMap(firstIndex).clear();
+        snapshotsByEndIndex.headMap(Math.max(firstIndex, minIndex), true).clear();
         snapshotsByEndIndex.put(getEndIndex(), new Snapshot(snapshotCount++, getEndIndex(), progress));
     }
 

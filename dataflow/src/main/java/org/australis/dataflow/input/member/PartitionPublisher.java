@@ -131,7 +131,12 @@ final class PartitionPublisher implements PartitionView.Observer {
         long deadlineNanos = findMinDeadlineNanos();
         arrivals.removeExpired(now);
         rounder.publishSpans(inputNanos, deadlineNanos, arrivals::addArrival);
-        arrivals.sealArrivals(progressReader.readProgress(inputNanos, deadlineNanos));
+        arrivals.sealArrivals(
+                progressReader.readProgress(inputNanos, deadlineNanos),
+                subscriptions.stream()
+                        .mapToLong(Subscription::getNextIndex)
+                        .min()
+                        .orElse(0));
     }
 
     private void sendPlannedMessages() {

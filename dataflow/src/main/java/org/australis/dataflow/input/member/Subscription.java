@@ -29,8 +29,10 @@ final class Subscription {
     /** Spans are joined only if their origins differ by at most this fraction of the deadline. */
     private static final int ORIGIN_TOLERANCE_DIVISOR = 20;
 
-    /** A plan ends once its input exceeds this fraction of the heap. */
+    /** A plan ends once its input exceeds this fraction of the heap, or this multiple of the least credit of a connection. */
     private static final int PLAN_HEAP_DIVISOR = 48;
+
+    private static final int PLAN_CREDIT_COUNT = 4;
 
     /** A row of constant columns has no encoded size. */
     private static final int MIN_ROW_BYTES = 32;
@@ -65,7 +67,9 @@ final class Subscription {
             PartitionView view,
             ArrivalLog arrivals) {
         clock = environment.clock();
-        maxPlannedBytes = environment.capacities().heapBytes() / PLAN_HEAP_DIVISOR;
+        maxPlannedBytes = Math.min(
+                environment.capacities().heapBytes() / PLAN_HEAP_DIVISOR,
+                (long) PLAN_CREDIT_COUNT * environment.capacities().creditBytes());
         this.session = session;
         this.request = request;
         this.view = view;
@@ -85,6 +89,10 @@ final class Subscription {
 
     long getDeadlineNanos() {
         return request.maxAgeNanos();
+    }
+
+    long getNextIndex() {
+        return nextIndex;
     }
 
     boolean isOpen() {
