@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * subscription that fails throws {@link AustralisException} after the events before the failure. Any thread may close it.
  */
 public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
-    /** The subscription pauses above this size of unread events, and resumes below half of it. */
-    private static final long MAX_QUEUED_BYTES = 256 << 10;
-
     private static final long EVENT_OVERHEAD_BYTES = 1024;
 
     /** The reading thread sorts larger events, since the event loop can be that of a node. */
@@ -204,10 +201,10 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
         }
     }
 
-    /** Returns whether this subscriber holds large events while the memory that a node's subscribers share is exhausted. */
+    /** Returns whether this subscriber holds more than its share while the memory that a node's subscribers share is exhausted. */
     public boolean isDelayingOthers() {
         synchronized (monitor) {
-            return heldBytes > MAX_QUEUED_BYTES && !memory.hasCapacityFor(Long.MAX_VALUE);
+            return heldBytes > memory.computeQueueLimitBytes() && !memory.hasCapacityFor(Long.MAX_VALUE);
         }
     }
 
@@ -220,7 +217,7 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     }
 
     private void resumeIfDrained() {
-        if (paused && isResumable && queuedBytes < MAX_QUEUED_BYTES / 2) {
+        if (paused && isResumable && queuedBytes < memory.computeQueueLimitBytes() / 2) {
             paused = false;
             subscription.resume();
         }
@@ -356,7 +353,7 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
                 updateHeldBytes();
                 if (event instanceof QueryEvent.Stable stable && stable.to() == Timestamps.END) {
                     endSubscription();
-                } else if (!paused && queuedBytes > MAX_QUEUED_BYTES) {
+                } else if (!paused && queuedBytes > memory.computeQueueLimitBytes()) {
                     paused = true;
                     subscription.pause();
                 }

@@ -1,5 +1,6 @@
 package org.australis.dataflow;
 
+import java.util.HashMap;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,7 +38,13 @@ final class FrontierCommitter {
     /** The replicas that this process has started, or that were assigned before it read the leader's catalog. */
     private final Set<FragmentId> possiblyStartedFragments = new LinkedHashSet<>();
 
-    private Map<FragmentId, DeliveredFrontier> durableFrontiers = Map.of();
+    /** The frontiers that have been put since the last commit began. */
+    private Map<FragmentId, DeliveredFrontier> changedFrontiers = new LinkedHashMap<>();
+
+    /** Whether more than the times of {@link #changedFrontiers} differs from what the last commit has written. */
+    private boolean needsFullWrite = true;
+
+    private final Map<FragmentId, DeliveredFrontier> durableFrontiers = new HashMap<>();
     private State state = State.IDLE;
     private long nextCommitNanos;
     private boolean listsAllReplicas;
@@ -65,6 +72,7 @@ final class FrontierCommitter {
         isCatalogSynchronized = true;
         if (!listsAllReplicas) {
             listsAllReplicas = true;
+            needsFullWrite = true;
             possiblyStartedFragments.forEach(id -> frontiers.putIfAbsent(id, DeliveredFrontier.UNKNOWN));
             requestCommit();
         }
@@ -75,7 +83,7 @@ final class FrontierCommitter {
         commitListeners.keySet().retainAll(assignedFragments);
         if (isCatalogSynchronized) {
             possiblyStartedFragments.retainAll(assignedFragments);
-            frontiers.keySet().retainAll(assignedFragments);
+            needsFullWrite |= frontiers.keySet().retainAll(assignedFragments);
         } else {
             possiblyStartedFragments.addAll(assignedFragments);
         }
@@ -91,13 +99,17 @@ final class FrontierCommitter {
         return isFirstStart ? null : DeliveredFrontier.UNKNOWN;
     }
 
-    /** {@code listener} runs after each commit, until it is replaced or the replica is unassigned. */
+    /** {@code listener} runs after each commit that may have changed the frontier, until it is replaced or the replica is unassigned. */
     void setCommitListener(FragmentId id, Runnable listener) {
         commitListeners.put(id, listener);
     }
 
     void putFrontier(FragmentId id, DeliveredFrontier frontier) {
-        frontiers.put(id, frontier);
+        DeliveredFrontier previous = frontiers.put(id, frontier);
+        needsFullWrite |= previous == null
+                || previous.isComplete() != frontier.isComplete()
+                || !previous.replicas().equals(frontier.replicas());
+        changedFrontiers.put(id, frontier);
         requestCommit();
     }
 
@@ -120,26 +132,36 @@ final class FrontierCommitter {
     private void startCommit() {
         nextCommitNanos = environment.clock().monotonicNanos()
                 + environment.timeouts().heartbeatIntervalNanos() / MAX_COMMITS_PER_HEARTBEAT;
-        Map<FragmentId, DeliveredFrontier> committedFrontiers = new LinkedHashMap<>(frontiers);
+        boolean isFullWrite = needsFullWrite;
+        Map<FragmentId, DeliveredFrontier> committedFrontiers = isFullWrite ? new LinkedHashMap<>(frontiers) : changedFrontiers;
+        changedFrontiers = new LinkedHashMap<>();
+        needsFullWrite = false;
         try {
             state = State.SYNCING;
-            file.writeContent(
-                    new FrontierFile.Content(committedFrontiers, listsAllReplicas),
-                    () -> finishCommit(committedFrontiers));
+            Runnable callback = () -> finishCommit(committedFrontiers, isFullWrite);
+            if (isFullWrite) {
+                file.writeContent(new FrontierFile.Content(committedFrontiers, listsAllReplicas), callback);
+            } else {
+                file.updateTimes(committedFrontiers, callback);
+            }
         } catch (UncheckedIOException exception) {
             LOG.warn("Stable output waits, because its frontier cannot be written: {}", exception.getMessage());
+            needsFullWrite = true;
             state = State.SCHEDULED;
             environment.scheduler().schedule(environment.timeouts().sessionTimeoutNanos(), this::startCommit);
         }
     }
 
-    private void finishCommit(Map<FragmentId, DeliveredFrontier> committedFrontiers) {
-        durableFrontiers = committedFrontiers;
+    private void finishCommit(Map<FragmentId, DeliveredFrontier> committedFrontiers, boolean isFullWrite) {
+        if (isFullWrite) {
+            durableFrontiers.clear();
+        }
+        durableFrontiers.putAll(committedFrontiers);
         boolean isOutdated = state == State.SYNCING_OUTDATED;
         state = State.IDLE;
         if (isOutdated) {
             requestCommit();
         }
-        commitListeners.values().forEach(Runnable::run);
+        committedFrontiers.keySet().forEach(id -> commitListeners.getOrDefault(id, () -> {}).run());
     }
 }

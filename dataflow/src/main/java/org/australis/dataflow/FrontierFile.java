@@ -1,5 +1,10 @@
 package org.australis.dataflow;
 
+import java.util.BitSet;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.HashMap;
+import java.nio.ByteOrder;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,12 +46,16 @@ final class FrontierFile {
         static final Content MISSING = new Content(Map.of(), false);
     }
 
-    private record Page(List<FragmentId> fragments, WireWriter entries) {}
+    /** {@code timeOffsets} are the positions of the fragments' times in {@code entries}. */
+    private record Page(List<FragmentId> fragments, List<Integer> timeOffsets, WireWriter entries) {}
+
+    private record Location(int pageIndex, int timeOffset) {}
 
     private final Storage storage;
     /** Has the last durable sequence number, which reveals a rollback of the disk unless the machine has rebooted. */
     private final BootRegisters registers;
 
+    private final Map<FragmentId, Location> locations = new HashMap<>();
     private long sequence;
     /** Null until this process has replaced the file. A failed fsync of an earlier one may have left readable pages unwritten. */
     private @Nullable RecordFile file;
@@ -86,12 +95,7 @@ final class FrontierFile {
     void writeContent(Content content, Runnable callback) {
         List<Page> pages = encodePages(content.frontiers());
         sequence++;
-        Runnable syncListener = () -> {
-            WireWriter value = new WireWriter(Long.BYTES);
-            value.writeLong(sequence);
-            registers.writeValue(PATH, value.toByteArray());
-            callback.run();
-        };
+        Runnable syncListener = createSyncListener(callback);
         if (file != null
                 && content.listsAllReplicas() == storedListsAllReplicas
                 && listFragments(pages).equals(listFragments(storedPages))) {
@@ -108,6 +112,45 @@ final class FrontierFile {
         }
         storedPages = pages;
         storedListsAllReplicas = content.listsAllReplicas();
+        locations.clear();
+        for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
+            Page page = pages.get(pageIndex);
+            for (int index = 0; index < page.fragments().size(); index++) {
+                locations.put(page.fragments().get(index), new Location(pageIndex, page.timeOffsets().get(index)));
+            }
+        }
+    }
+
+    /**
+     * Like {@link #writeContent}, if the content differs from the last one only in the times of {@code changedFrontiers}. Its cost does
+     * not depend on the other entries.
+     */
+    void updateTimes(Map<FragmentId, DeliveredFrontier> changedFrontiers, Runnable callback) {
+        BitSet changedPages = new BitSet();
+        changedFrontiers.forEach((id, frontier) -> {
+            Location location = Objects.requireNonNull(locations.get(id));
+            ByteBuffer.wrap(storedPages.get(location.pageIndex()).entries().array())
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .putLong(location.timeOffset(), frontier.time());
+            changedPages.set(location.pageIndex());
+        });
+        sequence++;
+        RecordFile target = Objects.requireNonNull(file);
+        List<Page> pages = storedPages;
+        // After a failed write, the pages in memory are not those of the file, which must then be replaced.
+        storedPages = List.of();
+        changedPages.stream().forEach(index -> target.rewrite((index + 1L) * SECTOR_BYTES, encodeRecord(pages.get(index))));
+        storedPages = pages;
+        target.syncWithoutMarker(createSyncListener(callback));
+    }
+
+    private Runnable createSyncListener(Runnable callback) {
+        return () -> {
+            WireWriter value = new WireWriter(Long.BYTES);
+            value.writeLong(sequence);
+            registers.writeValue(PATH, value.toByteArray());
+            callback.run();
+        };
     }
 
     private Content readRecords(RecordFile source) {
@@ -181,8 +224,11 @@ final class FrontierFile {
                 entry = encodeEntry(id, new DeliveredFrontier(frontier.time(), false, List.of()));
             }
             if (pages.isEmpty() || pages.getLast().entries().size() + entry.size() > PAGE_ENTRY_BYTES) {
-                pages.add(new Page(new ArrayList<>(), new WireWriter(PAGE_ENTRY_BYTES)));
+                pages.add(new Page(new ArrayList<>(), new ArrayList<>(), new WireWriter(PAGE_ENTRY_BYTES)));
             }
+            WireWriter key = new WireWriter();
+            id.write(key);
+            pages.getLast().timeOffsets().add(pages.getLast().entries().size() + key.size());
             pages.getLast().fragments().add(id);
             pages.getLast().entries().writeRaw(entry.array(), 0, entry.size());
         });

@@ -1,5 +1,7 @@
 package org.australis.server;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -69,6 +71,18 @@ class EventStreamFailureTest {
         Files.createFile(cluster.getDirectory().getDataDirectory("n0").resolve("subscriptions"));
 
         assertThat(openEventStream().toList().getLast()).contains(UNAVAILABLE_CODE, "output of query q");
+    }
+
+    @Test
+    void nodeServesMoreEventStreamsThanOtherConnections() throws Exception {
+        List<Stream<String>> streams = new ArrayList<>();
+        while (streams.size() < 1_100) {
+            streams.add(openEventStream());
+        }
+        StreamWriter writer = cluster.getClient().openSource("t").openStream("s");
+        writer.appendRow(Instant.parse("2027-01-01T00:00:00Z"), 4711L);
+        writer.closeStream().join();
+        assertThat(streams).allSatisfy(lines -> assertThat(lines.filter(line -> line.contains("\"stable\"") && line.contains("\"id\":4711"))).hasSize(1));
     }
 
     private Stream<String> openEventStream() throws Exception {

@@ -7,11 +7,17 @@ import org.australis.core.io.HeapBudget;
  * receives or decodes another, so they take turns. It is thread-safe.
  */
 public final class SubscriberMemory {
-    /** The limit on subscribers bounds the smaller messages and events, which never wait. */
+    /** The most subscribers that share an instance. */
+    public static final int MAX_SUBSCRIBER_COUNT = 2048;
+
+    /** Messages and events up to this size never wait. A subscriber may also queue this much while there is capacity. */
     private static final int MAX_UNRESERVED_BYTES = 256 << 10;
 
-    /** What 64 event streams hold without spooling it. With a lower capacity, idle ones could block the others for good. */
-    private static final long MIN_CAPACITY_BYTES = 64L * MAX_UNRESERVED_BYTES;
+    /** What a subscriber may keep in the heap while the capacity is exceeded. */
+    private static final int MIN_QUEUE_BYTES = 8 << 10;
+
+    /** With a lower capacity, idle subscribers could block the others for good. */
+    private static final long MIN_CAPACITY_BYTES = (long) MAX_SUBSCRIBER_COUNT * MIN_QUEUE_BYTES;
 
     private final long quotaBytes;
     private final HeapBudget.Account account;
@@ -29,6 +35,11 @@ public final class SubscriberMemory {
         return byteCount <= MAX_UNRESERVED_BYTES
                 || account.getBytes()
                         <= Math.min(quotaBytes, Math.max(MIN_CAPACITY_BYTES, account.computeLimitBytes()));
+    }
+
+    /** Returns the size of the unread events at which a subscriber pauses, and which it may hold without spooling them. */
+    public long computeQueueLimitBytes() {
+        return hasCapacityFor(Long.MAX_VALUE) ? MAX_UNRESERVED_BYTES : MIN_QUEUE_BYTES;
     }
 
     /** A negative {@code byteCount} releases memory. */

@@ -39,6 +39,7 @@ public final class ApiRouter implements HttpHandler {
 
     private final AustralisClient client;
     private final LocalNode node;
+    private final EventStreamHandler events;
     private final List<Route> routes;
     private final Consumer<Channel> postgresAcceptor;
 
@@ -65,7 +66,7 @@ public final class ApiRouter implements HttpHandler {
         this.client = client;
         this.node = node;
         TableHandler tables = new TableHandler(client, node);
-        EventStreamHandler events = new EventStreamHandler(client);
+        events = new EventStreamHandler(client, Runtime.getRuntime().maxMemory());
         routes = List.of(
                 new Route("GET", ConsoleFiles.PATH_PATTERN, Permission.PUBLIC, Set.of(), ConsoleFiles::sendFile),
                 new Route("GET", "/healthz", Permission.PUBLIC, Set.of(), (exchange, _) -> {
@@ -132,6 +133,11 @@ public final class ApiRouter implements HttpHandler {
     }
 
     /** Only a caller with a valid token learns that a path is unknown. */
+    @Override
+    public int countEventStreams() {
+        return events.countStreams();
+    }
+
     @Override
     public Permission getPermission(String rawPath) {
         return routes.stream()

@@ -1,5 +1,6 @@
 package org.australis.server.api;
 
+import org.australis.transport.SubscriberMemory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -25,21 +26,28 @@ final class EventStreamHandler {
     private static final String JSON_LINES_TYPE = "application/x-ndjson";
     private static final int CHUNK_BYTES = 16 << 10;
 
-    /** A stream whose client does not read holds its queued events in the node's heap. See journal/event-loop.md. */
-    private static final int MAX_STREAM_COUNT = 64;
+    /** The buffers, the thread and the subscription of a stream take about a quarter of this. */
+    private static final long HEAP_BYTES_PER_STREAM = 224 << 10;
 
     private final AustralisClient client;
-    private final Semaphore streamPermits = new Semaphore(MAX_STREAM_COUNT);
+    private final int maxStreamCount;
+    private final Semaphore streamPermits;
 
-    EventStreamHandler(AustralisClient client) {
+    EventStreamHandler(AustralisClient client, long heapBytes) {
         this.client = client;
+        maxStreamCount = Math.clamp(heapBytes / HEAP_BYTES_PER_STREAM, 1, SubscriberMemory.MAX_SUBSCRIBER_COUNT);
+        streamPermits = new Semaphore(maxStreamCount);
+    }
+
+    int countStreams() {
+        return maxStreamCount - streamPermits.availablePermits();
     }
 
     void streamEvents(HttpExchange exchange, String query) {
         if (!streamPermits.tryAcquire()) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
-                    "this node already serves " + MAX_STREAM_COUNT + " event streams; use another node");
+                    "this node already serves " + maxStreamCount + " event streams; use another node");
         }
         try {
             serveSubscription(exchange, query);

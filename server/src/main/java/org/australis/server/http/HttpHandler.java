@@ -13,6 +13,11 @@ public interface HttpHandler {
     /** Returns what a request for {@code rawPath} requires. The server checks it before it reads the body. */
     Permission getPermission(String rawPath);
 
+    /** Returns the number of requests in progress that have a limit of their own, and do not count against that of connections. */
+    default int countEventStreams() {
+        return 0;
+    }
+
     /** Runs {@code operation} on the thread that updates the node's authenticator. */
     default CompletableFuture<?> submitToEventLoop(Supplier<CompletableFuture<?>> operation) {
         return operation.get();

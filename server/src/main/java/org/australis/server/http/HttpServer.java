@@ -1,5 +1,6 @@
 package org.australis.server.http;
 
+import org.australis.transport.SubscriberMemory;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -41,7 +42,7 @@ public final class HttpServer implements AutoCloseable {
     private final MemoryBudget bodyBudget;
     private final MemoryBudget memoryBudget;
     /** Between {@link #MAX_CONNECTION_COUNT} and this limit, a connection gets 503. */
-    private final ConnectionLimiter limiter = new ConnectionLimiter(2 * MAX_CONNECTION_COUNT);
+    private final ConnectionLimiter limiter = new ConnectionLimiter(2 * MAX_CONNECTION_COUNT + SubscriberMemory.MAX_SUBSCRIBER_COUNT);
 
     private final @Nullable TlsContext tls;
     private final RequestAuthorizer authorizer;
@@ -118,7 +119,7 @@ public final class HttpServer implements AutoCloseable {
                                 authorizer,
                                 bodyBudget,
                                 memoryBudget,
-                                () -> limiter.getConnectionCount() > MAX_CONNECTION_COUNT,
+                                () -> limiter.getConnectionCount() - handler.countEventStreams() > MAX_CONNECTION_COUNT,
                                 handler::handleRequest));
     }
 }
