@@ -38,6 +38,7 @@ final class CheckpointWriter {
 
     private long savedCursor;
     private long dueNanos;
+    private long minPeriodNanos;
     private long nextExpiryCheckNanos = Long.MIN_VALUE;
     private boolean mayLackLeases;
     private boolean isSaving;
@@ -113,11 +114,26 @@ final class CheckpointWriter {
      * or {@link #cancelSave}.
      */
     void beginSaveIfDue(long stableFrontier, LongSupplier stateSizer, Runnable saver) {
-        if (isSaving || !(stableFrontier > savedCursor ? endpoint.monotonicNanos() >= dueNanos : pollExpiredOutput())) {
+        if (isSaving || !(stableFrontier > savedCursor ? isDue(stableFrontier) : pollExpiredOutput())) {
             return;
         }
         isSaving = true;
         reservation.acquireMemory(stateSizer, saver);
+    }
+
+    /** Postpones regular checkpoints until about {@code periodNanos} after the last one, on the clock or in event time. */
+    void setMinPeriod(long periodNanos) {
+        // Replicas that were created together would otherwise stay in phase.
+        minPeriodNanos = periodNanos - periodNanos / 512 * Math.floorMod(store.getFragmentId().hashCode() * 157, 256);
+    }
+
+    private boolean isDue(long stableFrontier) {
+        long nowNanos = endpoint.monotonicNanos();
+        return nowNanos >= dueNanos
+                && (dueNanos == 0
+                        || nowNanos - dueNanos >= minPeriodNanos - PERIOD_NANOS
+                        || (savedCursor != Timestamps.BEGINNING
+                                && stableFrontier >= Timestamps.add(savedCursor, 2 * minPeriodNanos)));
     }
 
     /** Starts a save that waits for memory. */
@@ -135,7 +151,7 @@ final class CheckpointWriter {
         boolean hasExpiredOutput = Math.min(savedCursor, findNeededFrom(0, savedCursor))
                 > store.getOutputs().getFirst().getRetainedFrom();
         nextExpiryCheckNanos =
-                endpoint.monotonicNanos() + (hasExpiredOutput ? PERIOD_NANOS : EXPIRY_CHECK_PERIOD_NANOS);
+                endpoint.monotonicNanos() + (hasExpiredOutput ? Math.max(PERIOD_NANOS, minPeriodNanos) : EXPIRY_CHECK_PERIOD_NANOS);
         return hasExpiredOutput;
     }
 

@@ -42,6 +42,7 @@ final class FeedSessionHandler implements SessionHandler {
                 subscribedFeed = request.feed();
                 broadcaster = replica.getBroadcaster(request.feed().consumerPartition());
                 broadcaster.addSubscriber(session, request.from());
+                host.onSubscription(replica);
             }
             case FeedRequest.Fetch request -> {
                 StageReplica replica = host.findProducer(request.feed());

@@ -51,9 +51,6 @@ import org.slf4j.LoggerFactory;
 public final class FragmentHost {
     private static final Logger LOG = LoggerFactory.getLogger(FragmentHost.class);
 
-    /** More idle replicas than this take turns, since polling thousands of them would saturate the event loop. */
-    private static final int MAX_IDLE_POLL_COUNT = 200;
-
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final StepResources resources;
@@ -64,6 +61,7 @@ public final class FragmentHost {
     private final HeadHost heads;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final ReaderLeases readerLeases;
+    private final ReplicaPoller poller;
     private final IngestFloors ingestFloors;
     private final FailureRecorder failures;
     private final FrontierCommitter frontiers;
@@ -74,8 +72,7 @@ public final class FragmentHost {
     private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
     private long nextRestartNanos;
     private int scrubCount;
-    private long pollCount;
-    private int idleReplicaCount;
+    private long guardRoundCount;
     private boolean isPolling;
     private final CompletableFuture<Void> firstScan = new CompletableFuture<>();
 
@@ -87,6 +84,7 @@ public final class FragmentHost {
         this.endpoint = endpoint;
         this.catalog = catalog;
         readerLeases = new ReaderLeases(endpoint.environment().clock());
+        poller = new ReplicaPoller(endpoint.timeouts());
         frontiers = new FrontierCommitter(endpoint.environment());
         fileTransfer = new FileTransfer(endpoint);
         failures = new FailureRecorder(endpoint.name(), catalog);
@@ -205,6 +203,10 @@ public final class FragmentHost {
         }
         query.checkFeed(feed);
         return findReplica(new FragmentId(feed.queryId(), feed.stage(), feed.partition()));
+    }
+
+    void onSubscription(StageReplica replica) {
+        poller.markObserved(replica);
     }
 
     boolean isQueryOutput(FeedId feed) {
@@ -326,6 +328,7 @@ public final class FragmentHost {
                 DeployedQuery query = Objects.requireNonNull(queries.get(id.queryId()));
                 StageReplica replica = new StageReplica(replicaServices, heads.createRuntime(query, id), query, id);
                 replicas.put(id, replica);
+                poller.markObserved(replica);
                 if (id.stage() == 0) {
                     firstScan.complete(null);
                 }
@@ -354,7 +357,7 @@ public final class FragmentHost {
             isPolling = true;
             Scheduler scheduler = endpoint.scheduler();
             scheduler.scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos() / 2, this::poll);
-            scheduler.scheduleRepeatedly(2 * endpoint.timeouts().heartbeatIntervalNanos(), guard::enforceQuotas);
+            scheduler.scheduleRepeatedly(2 * endpoint.timeouts().heartbeatIntervalNanos(), this::enforceDueQuotas);
             resources.memory().setOverflowListener(() -> scheduler.execute(guard::enforceQuotas));
         }
     }
@@ -368,29 +371,16 @@ public final class FragmentHost {
                 .ifPresent(StageReplica::scrubOutput);
     }
 
-    /** Returns whether a replica has stopped, or has already announced that no input reaches it. */
-    private boolean isIdle(StageReplica replica, long now) {
-        StageRun run = replica.findRun();
-        return run == null
-                || (replica.getOutput().isStalled()
-                        && run.findInputOriginNanos()
-                                < now - endpoint.timeouts().sessionTimeoutNanos());
+    /** A check visits every replica. Fast growth causes one at once. */
+    private void enforceDueQuotas() {
+        if (guardRoundCount++ % poller.computeSlowdownFactor() == 0) {
+            guard.enforceQuotas();
+        }
     }
 
     private void poll() {
         long now = endpoint.monotonicNanos();
-        int stride = Math.max(1, Math.ceilDiv(idleReplicaCount, MAX_IDLE_POLL_COUNT));
-        pollCount++;
-        idleReplicaCount = 0;
-        for (StageReplica replica : replicas.values()) {
-            if (!replica.isClosed() && (!isIdle(replica, now) || (pollCount + idleReplicaCount++) % stride == 0)) {
-                try {
-                    replica.poll(now);
-                } catch (UncheckedIOException | AustralisException exception) {
-                    replica.onFailure(exception);
-                }
-            }
-        }
+        poller.runRound(now);
         if (now >= nextRestartNanos) {
             failures.submitFailures();
             scrubNextReplica();

@@ -38,11 +38,17 @@ final class StageReplica implements MemoryGuard.Replica {
     private final ReplicaStore store;
     private final ReplicaOutput output;
     private final ReplicaLifecycle lifecycle;
+    private final CheckpointWriter checkpoints;
     private final StateCapturer capturer;
     private final ReplicaRecovery recovery;
     private final OutputRepairer repairer;
     private final CorrectionEstimator correction = new CorrectionEstimator();
     private long nextFullPollNanos = Long.MIN_VALUE;
+    private ReplicaPace pace = ReplicaPace.UNPACED;
+    private long polledRowCount;
+
+    /** The stable frontier at the last poll that found more input rows than {@link #polledRowCount}. */
+    private long rowsEnd = Timestamps.BEGINNING;
 
     StageReplica(ReplicaServices services, StageRuntime runtime, DeployedQuery query, FragmentId id) {
         endpoint = services.endpoint();
@@ -61,7 +67,7 @@ final class StageReplica implements MemoryGuard.Replica {
         boolean isStopped = query.getEntry().dropped() || services.failures().findFailure(query, id) != null;
         StableState stableState = isStopped ? loader.loadFrontier(checkpoint) : loader.loadState(checkpoint);
         output = new ReplicaOutput(endpoint, services.frontiers(), query, recovered);
-        CheckpointWriter checkpoints =
+        checkpoints =
                 new CheckpointWriter(services, store, query, id.toStep(), stableState.getOutputFrontier());
         if (checkpoint != null || query.hasEarlierReplicas(id.stage())) {
             checkpoints.waitForUnknownLeases();
@@ -94,6 +100,20 @@ final class StageReplica implements MemoryGuard.Replica {
     /** Starts the replica, or adapts it to a change of the catalog. */
     void applyCatalog() {
         lifecycle.applyCatalog();
+    }
+
+    /** Returns whether a subscriber or another stage waits for the output. */
+    boolean isObserved() {
+        return query.getEntry().stages().size() > 1 || getBroadcaster(0).hasSubscribers();
+    }
+
+    /** The stages of a chain step at every boundary, since their waits would add up. */
+    void setPace(ReplicaPace newPace) {
+        pace = newPace;
+        StageRun run = findRun();
+        if (run != null && query.getEntry().stages().size() == 1) {
+            run.setInputInterval(pace.computeInputIntervalNanos(query.getEntry().stages().getFirst().deadlineNanos()));
+        }
     }
 
     /** Only the run needs every poll, and only while its stable output approaches the deadline. */
@@ -129,8 +149,24 @@ final class StageReplica implements MemoryGuard.Replica {
         if (!isClosed()) {
             repairer.poll();
             pollRecovery();
+            checkpoints.setMinPeriod(computeCheckpointPeriod());
             capturer.poll();
         }
+    }
+
+    /** The end of a version and the eviction of a replica wait for a checkpoint. */
+    private long computeCheckpointPeriod() {
+        if (pace.equals(ReplicaPace.UNPACED)
+                || findRun() == null
+                || query.findOutputEnd() != Timestamps.END
+                || query.isAddedReplica(id.stage(), id.partition(), endpoint.name())) {
+            return 0;
+        }
+        if (costMeter.getInputRowCount() != polledRowCount) {
+            polledRowCount = costMeter.getInputRowCount();
+            rowsEnd = lifecycle.getStableFrontier();
+        }
+        return pace.computeCheckpointPeriodNanos(rowsEnd > checkpoints.getSavedCursor());
     }
 
     /** Continues from a peer's state, which the output logs must reach, unless the replica's own has passed it. */

@@ -112,6 +112,10 @@ public final class LiveBroadcaster {
         sendPending(subscriber);
     }
 
+    public boolean hasSubscribers() {
+        return !subscribers.isEmpty();
+    }
+
     public void removeSubscriber(Session session) {
         subscribers.remove(session);
     }

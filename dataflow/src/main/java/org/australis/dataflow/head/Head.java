@@ -111,6 +111,13 @@ sealed class Head implements StageRun, LaneMemory.Holder, LaneHooks permits Chai
     }
 
     @Override
+    public void setInputInterval(long intervalNanos) {
+        for (ScanReader reader : union.getInputs().getReaders()) {
+            reader.setReportInterval(intervalNanos);
+        }
+    }
+
+    @Override
     public boolean isOutdated() {
         return !union.getInputs().getReaders().isEmpty() && union.isOutdated();
     }

@@ -1,5 +1,8 @@
 package org.australis.dataflow.input;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -37,7 +40,8 @@ final class ReaderGroup implements PartitionReader.Listener {
     private final BitSet streams = new BitSet();
     private final BitSet rejectedStreams = new BitSet();
     private final StallClassifier stallClassifier;
-    private final List<ScanReader.Listener> listeners = new ArrayList<>();
+    private final ReaderCohorts cohorts;
+    private final Set<ScanReader.Listener> listeners = new LinkedHashSet<>();
 
     /** Those that have yet to get the recent spans. */
     private final List<ScanReader.Listener> newListeners = new ArrayList<>();
@@ -61,6 +65,7 @@ final class ReaderGroup implements PartitionReader.Listener {
     ReaderGroup(Endpoint endpoint, ScanScope scope, Map<PartitionInput, BitSet> streamsByPartition) {
         this.endpoint = endpoint;
         this.scope = scope;
+        cohorts = new ReaderCohorts(endpoint, this);
         Clock clock = endpoint.environment().clock();
         streamsByPartition.forEach((input, partitionStreams) -> {
             streams.or(partitionStreams);
@@ -103,6 +108,20 @@ final class ReaderGroup implements PartitionReader.Listener {
         newListeners.add(listener);
         hasChanged = true;
         nextReportNanos = Long.MIN_VALUE;
+    }
+
+    ReaderCohorts getCohorts() {
+        return cohorts;
+    }
+
+    /** Adds a listener that has had the spans up to the last report. */
+    void attachListener(ScanReader.Listener listener) {
+        listeners.add(listener);
+    }
+
+    /** Removes a listener that has had the spans up to the last report, or returns false. The group stays open. */
+    boolean detachListener(ScanReader.Listener listener) {
+        return listeners.remove(listener);
     }
 
     /** Returns whether that was the last listener, which closes the group. */
@@ -209,7 +228,7 @@ final class ReaderGroup implements PartitionReader.Listener {
         return Math.max(minVersion, oldestVersion);
     }
 
-    private void reportLiveSpans(List<ScanReader.Listener> receivers) {
+    private void reportLiveSpans(Collection<ScanReader.Listener> receivers) {
         unreportedSpans.forEach((span, parts) -> {
             for (LiveSpan part : parts) {
                 for (ScanReader.Listener receiver : receivers) {

@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of {@link ScanReader#read}. It completes once all of its streams are buffered at its start. */
 final class ScanRead {
-    /** The arguments of a read but its limit, and the {@link BlockFilter#minVersion} of its scan. */
+    /** The arguments of a read but its limit, and the {@link BlockFilter#minVersion} of its scan. {@code isPaced} is whether a {@link ReaderCohort} reads. */
     record Request(
-            long from, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount, long minVersion) {
+            long from, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount, boolean isPaced, long minVersion) {
         Request withMinVersion(long version) {
-            return new Request(from, streams, isCommittedOnly, isBacklog, maxRowCount, version);
+            return new Request(from, streams, isCommittedOnly, isBacklog, maxRowCount, isPaced, version);
         }
     }
 
@@ -68,7 +68,7 @@ final class ScanRead {
             result.complete(sharedRows);
             return true;
         }
-        StepSizer sizer = new StepSizer(from, request.maxRowCount(), resources.stepGrid());
+        StepSizer sizer = new StepSizer(from, request.maxRowCount(), resources.stepGrid(), !request.isPaced());
         long end = limit;
         for (PartitionRead read : partitionReads) {
             InputBuffer buffer = read.input().getBuffer();

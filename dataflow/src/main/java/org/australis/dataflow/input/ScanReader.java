@@ -102,6 +102,12 @@ public interface ScanReader {
     /** Tells the members that this node's replica of a fragment of the query has a durable checkpoint at {@code time}. Repeat it periodically. */
     void reportCheckpoint(int stage, int partition, long time);
 
+    /**
+     * Asks that the listener's callbacks, and with them {@link #getStableFrontier}, come only once per {@code intervalNanos}, or without
+     * delay for 0. Consecutive spans may then be reported as one, with their oldest origin, and a read may have more rows.
+     */
+    default void setReportInterval(long intervalNanos) {}
+
     /** Cancels the pending reads. The listener gets no further callback. */
     void close();
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the end of one read from the sizes of the buffered blocks. Reads that start at different times soon end at the same ones. */
 final class StepSizer {
     /** A wider row counts as several, so that a step's memory is bounded too. */
-    private static final int BYTES_PER_ROW = 48;
+    static final int BYTES_PER_ROW = 48;
 
     /** From this size on, equal batches for all lanes are worth more than longer steps. */
     private static final int DENSE_CELL_ROW_COUNT = 4096;
@@ -26,6 +26,7 @@ final class StepSizer {
     private final int maxRowCount;
     private final TimeGrid grid;
     private final long cellEnd;
+    private final boolean endsAtCell;
     private final List<LogEntry.Segment> extents = new ArrayList<>();
 
     /** Of the blocks of one partition that have no rows before {@link #from}, up to the first that exceeds the step. */
@@ -34,8 +35,9 @@ final class StepSizer {
     private long passedEnd;
     private @Nullable StreamSpan lastSpan;
 
-    /** Dense input is read in the cells of {@code grid}. */
-    StepSizer(long from, int maxRowCount, TimeGrid grid) {
+    /** Dense input is read in the cells of {@code grid}, or without {@code endsAtCell} in several at once. */
+    StepSizer(long from, int maxRowCount, TimeGrid grid, boolean endsAtCell) {
+        this.endsAtCell = endsAtCell;
         this.grid = grid;
         cellEnd = grid.roundDown(Timestamps.add(from, grid.width()));
         this.from = from;
@@ -58,7 +60,7 @@ final class StepSizer {
             return StepPlanner.findStepEnd(extents, from, Math.min(limit, cellEnd), MAX_CELL_FACTOR * maxRowCount);
         }
         double cellCount = ((double) end - (double) from) / (double) grid.width();
-        return cellCount > 1 && StepPlanner.estimateRowCount(extents, from, end) >= cellCount * DENSE_CELL_ROW_COUNT
+        return endsAtCell && cellCount > 1 && StepPlanner.estimateRowCount(extents, from, end) >= cellCount * DENSE_CELL_ROW_COUNT
                 ? cellEnd
                 : end;
     }

@@ -1,5 +1,6 @@
 package org.australis.dataflow.input;
 
+import org.australis.core.io.Scheduler;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -118,6 +119,15 @@ final class TableInput {
         findMinimums(reader -> reader.getScope().queryId())
                 .forEach((partition, queryId) ->
                         partition.getLinks().setCandidates(directory.listCandidates(partition.getId(), queryId)));
+    }
+
+    Scheduler getScheduler() {
+        return endpoint.scheduler();
+    }
+
+    /** Returns the most rows of a read by a cohort. All of its scans share them, and they may take about a 64th of the heap. */
+    int computePacedRowCount(int maxRowCount) {
+        return Math.clamp(endpoint.capacities().heapBytes() / 64 / StepSizer.BYTES_PER_ROW, maxRowCount, 64 * maxRowCount);
     }
 
     void scheduleFetches() {

@@ -33,6 +33,9 @@ final class TableReader implements ScanReader {
     private final List<ScanReader> isolatedReaders = new ArrayList<>();
     private long neededFrom = Timestamps.BEGINNING;
     private boolean hasFetched;
+    private long reportIntervalNanos;
+    private @Nullable ReaderCohort cohort;
+    private boolean isClosed;
 
     /** {@code minVersion} is the number of a {@link SelectionVersion} that contains the scan's selection. */
     TableReader(
@@ -85,7 +88,7 @@ final class TableReader implements ScanReader {
 
     @Override
     public long getStableFrontier() {
-        return group.getStableFrontier();
+        return cohort != null && cohort.isMember(listener) ? cohort.getStableFrontier() : group.getStableFrontier();
     }
 
     @Override
@@ -134,8 +137,9 @@ final class TableReader implements ScanReader {
         if (from >= limit) {
             throw new IllegalArgumentException("cannot read the empty span " + new Span(from, limit));
         }
+        boolean isPaced = cohort != null && !isBacklog;
         ScanRead.Request request =
-                new ScanRead.Request(from, streams, isCommittedOnly, isBacklog, maxRowCount, minVersion);
+                new ScanRead.Request(from, streams, isCommittedOnly, isBacklog, isPaced ? input.computePacedRowCount(maxRowCount) : maxRowCount, isPaced, minVersion);
         InputRows rows = group.findRows(request, limit);
         CompletableFuture<InputRows> result =
                 rows == null ? startRead(request, limit) : CompletableFuture.completedFuture(rows);
@@ -178,7 +182,31 @@ final class TableReader implements ScanReader {
     }
 
     @Override
+    public void setReportInterval(long intervalNanos) {
+        if (intervalNanos != reportIntervalNanos) {
+            reportIntervalNanos = intervalNanos;
+            input.getScheduler().execute(this::changeCohort);
+        }
+    }
+
+    private void changeCohort() {
+        leaveCohort();
+        if (!isClosed && reportIntervalNanos > 0) {
+            cohort = group.getCohorts().addListener(listener, reportIntervalNanos);
+        }
+    }
+
+    private void leaveCohort() {
+        if (cohort != null) {
+            cohort.removeListener(listener, !isClosed);
+            cohort = null;
+        }
+    }
+
+    @Override
     public void close() {
+        isClosed = true;
+        leaveCohort();
         input.removeReader(this, group, listener);
         List.copyOf(pendingReads).forEach(read -> read.getResult().cancel(false));
         List.copyOf(isolatedReaders).forEach(ScanReader::close);

@@ -19,6 +19,9 @@ public interface StageRun {
     /** Checks the input, and reports stalls and failures to the output. */
     void poll();
 
+    /** Lets the run learn of its input only once per {@code intervalNanos}, or at every boundary for 0. */
+    void setInputInterval(long intervalNanos);
+
     /** Returns whether the catalog has another version of the query's streams than the run reads. */
     boolean isOutdated();
 

@@ -21,6 +21,10 @@ public final class CostMeter {
         }
     }
 
+    public long getInputRowCount() {
+        return inputRowCount;
+    }
+
     public ClusterStatus.Cost getCost() {
         return new ClusterStatus.Cost(inputRowCount, computeNanos, latencyNanos < 0 ? null : latencyNanos);
     }

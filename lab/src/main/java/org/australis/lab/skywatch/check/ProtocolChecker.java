@@ -19,6 +19,15 @@ public final class ProtocolChecker {
 
     /** Returns a description of the first breach, if there is one. */
     public static Optional<String> findBreach(List<SubscriptionHistory.Receipt> receipts) {
+        return findBreach(receipts, false);
+    }
+
+    /** Like {@link #findBreach(List)} for a dropped query, whose record may end anywhere. */
+    public static Optional<String> findBreachBeforeDrop(List<SubscriptionHistory.Receipt> receipts) {
+        return findBreach(receipts, true);
+    }
+
+    private static Optional<String> findBreach(List<SubscriptionHistory.Receipt> receipts, boolean isDropped) {
         ProtocolChecker checker = new ProtocolChecker();
         for (int index = 0; index < receipts.size(); index++) {
             String breach = checker.checkEvent(receipts.get(index).event());
@@ -28,7 +37,7 @@ public final class ProtocolChecker {
             }
         }
         // Stable spans overlap no tentative span, so a record that has ended has no tentative row left.
-        return checker.stableFrontier == Timestamps.END
+        return checker.stableFrontier == Timestamps.END || isDropped
                 ? Optional.empty()
                 : Optional.of("the stable output stops at " + Timestamps.format(checker.stableFrontier));
     }

@@ -39,6 +39,8 @@ public final class SubscriptionHistory implements QueryListener {
     private long currentFrontier = Timestamps.BEGINNING;
     private @Nullable Schema schema;
     private @Nullable String failure;
+    private long queryStart = Timestamps.BEGINNING;
+    private boolean hasEndedByDrop;
 
     /** {@code clock} returns the wall-clock time in nanoseconds since the epoch. {@code observer} sees each event. */
     public SubscriptionHistory(
@@ -55,6 +57,7 @@ public final class SubscriptionHistory implements QueryListener {
     @Override
     public synchronized void onStart(AdminMethods.QueryDescription description) {
         schema = description.schema();
+        queryStart = description.start();
     }
 
     @Override
@@ -79,6 +82,16 @@ public final class SubscriptionHistory implements QueryListener {
     @Override
     public synchronized void onFailure(AustralisException error) {
         failure = String.valueOf(error.getMessage());
+        hasEndedByDrop = error instanceof QueryDroppedException drop && drop.isRecordComplete();
+    }
+
+    /** Returns whether the subscription has delivered the whole record of a dropped query. */
+    public synchronized boolean hasEndedByDrop() {
+        return hasEndedByDrop;
+    }
+
+    public synchronized long getQueryStart() {
+        return queryStart;
     }
 
     public SkyWatchQuery getQuery() {

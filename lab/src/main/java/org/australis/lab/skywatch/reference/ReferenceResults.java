@@ -38,14 +38,14 @@ public final class ReferenceResults {
 
     /** One query over one view. */
     private record Execution(
-            SkyWatchQuery query, InputView view, Schema schema, LocalQuery engine, List<Batch> output) {
+            SkyWatchQuery query, InputView view, long end, Schema schema, LocalQuery engine, List<Batch> output) {
         void processStep(List<Segment> segments, long boundary) {
             for (Segment segment : segments) {
                 if (view.containsTick(segment.regionIndex(), segment.tickStart())) {
                     engine.accept(segment.table(), segment.rows());
                 }
             }
-            output.add(engine.advance(boundary));
+            output.add(engine.advance(boundary).slice(Timestamps.BEGINNING, end));
         }
     }
 
@@ -61,9 +61,21 @@ public final class ReferenceResults {
     }
 
     public static ReferenceResults computeViews(SkyWatchInput input, Map<SkyWatchQuery, Set<InputView>> viewsByQuery) {
+        return computeSpans(input, viewsByQuery, _ -> new Span(Timestamps.BEGINNING, Timestamps.END));
+    }
+
+    /** Computes the result over the complete input that each query has if it starts and ends with its span. */
+    public static ReferenceResults computeLives(SkyWatchInput input, Map<SkyWatchQuery, Span> spansByQuery) {
+        Map<SkyWatchQuery, Set<InputView>> viewsByQuery = new LinkedHashMap<>();
+        spansByQuery.keySet().forEach(query -> viewsByQuery.put(query, Set.of(InputView.COMPLETE)));
+        return computeSpans(input, viewsByQuery, query -> Objects.requireNonNull(spansByQuery.get(query)));
+    }
+
+    private static ReferenceResults computeSpans(
+            SkyWatchInput input, Map<SkyWatchQuery, Set<InputView>> viewsByQuery, Function<SkyWatchQuery, Span> spanFinder) {
         List<Execution> executions = ParallelTasks.mapInParallel(
                         List.copyOf(viewsByQuery.entrySet()),
-                        entry -> createExecutions(input, entry.getKey(), entry.getValue()))
+                        entry -> createExecutions(input, entry.getKey(), entry.getValue(), spanFinder.apply(entry.getKey())))
                 .stream()
                 .flatMap(List::stream)
                 .toList();
@@ -75,9 +87,9 @@ public final class ReferenceResults {
                     .flatMap(tick -> generateSegments(input, tick).stream())
                     .toList();
             long boundary = input.traffic().getTickStart(endTick);
-            ParallelTasks.runInParallel(executions, execution -> execution.processStep(segments, boundary));
+            ParallelTasks.runInParallel(listUnfinished(executions, input.traffic().getTickStart(firstTick)), execution -> execution.processStep(segments, boundary));
         }
-        ParallelTasks.runInParallel(executions, execution -> execution.processStep(List.of(), Timestamps.END));
+        ParallelTasks.runInParallel(listUnfinished(executions, input.getEndTime()), execution -> execution.processStep(List.of(), Timestamps.END));
         ReferenceResults references = new ReferenceResults();
         for (Execution execution : executions) {
             references.results.put(
@@ -87,20 +99,23 @@ public final class ReferenceResults {
         return references;
     }
 
-    private static List<Execution> createExecutions(SkyWatchInput input, SkyWatchQuery query, Set<InputView> views) {
+    private static List<Execution> listUnfinished(List<Execution> executions, long time) {
+        return executions.stream().filter(execution -> execution.end() > time).toList();
+    }
+
+    private static List<Execution> createExecutions(SkyWatchInput input, SkyWatchQuery query, Set<InputView> views, Span span) {
         List<Statement> statements = StatementParser.parseScript(SkyWatchWorkload.formatSchemaSql(null) + query.sql());
         Statement.CreateQuery creation = (Statement.CreateQuery) statements.getLast();
         QueryPlan plan = QueryPlanner.plan(
                 creation.select(),
                 MemoryCatalog.fromStatements(statements),
                 creation.options().plannerOptions());
-        PipelineOptions options = new PipelineOptions(
-                Timestamps.BEGINNING,
+        PipelineOptions options = new PipelineOptions(span.from(),
                 Map.of(SkyWatchWorkload.KNOWN_SOURCES_TABLE, input.traffic().getKnownSources()),
                 Long.MAX_VALUE);
         return views.stream()
                 .map(view -> new Execution(
-                        query, view, plan.schema(), LocalQuery.createReference(plan, options), new ArrayList<>()))
+                        query, view, span.to(), plan.schema(), LocalQuery.createReference(plan, options), new ArrayList<>()))
                 .toList();
     }
 

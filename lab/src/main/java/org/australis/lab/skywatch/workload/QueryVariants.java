@@ -13,6 +13,7 @@ final class QueryVariants {
     static final int MAX_VARIANT_COUNT = 100;
 
     private static final Pattern QUERY_NUMBER = Pattern.compile("(?<=[a-z])_(\\d\\d)(?!\\d)");
+    private static final Pattern ANY_QUERY_NUMBER = Pattern.compile("(?<=[a-z])_\\d{2,}");
     private static final Pattern THRESHOLD =
             Pattern.compile("\\b((?:snr|dm|width_ms)\\)? (?:[<>]|BETWEEN) )(\\d+(?:\\.\\d+)?)");
 
@@ -30,9 +31,24 @@ final class QueryVariants {
     }
 
     private static String createVariant(String sql, int variant) {
-        BigDecimal factor = BigDecimal.valueOf(1000L + variant, 3);
+        return scaleThresholds(QUERY_NUMBER.matcher(sql).replaceAll("_" + variant + "$1"), BigDecimal.valueOf(1000L + variant, 3));
+    }
+
+    /** Returns a variant of {@code query} whose names and thresholds differ from those of all sets, and for each {@code number}. */
+    static SkyWatchQuery createFurtherQuery(SkyWatchQuery query, int number) {
+        String replacement = "$0_further" + number;
+        return new SkyWatchQuery(
+                ANY_QUERY_NUMBER.matcher(query.name()).replaceAll(replacement),
+                query.family(),
+                scaleThresholds(ANY_QUERY_NUMBER.matcher(query.sql()).replaceAll(replacement), BigDecimal.valueOf(1_000_001L + number % 999, 6)),
+                query.maxDelayNanos(),
+                query.scattered(),
+                query.regionIndexes());
+    }
+
+    private static String scaleThresholds(String sql, BigDecimal factor) {
         return THRESHOLD
-                .matcher(QUERY_NUMBER.matcher(sql).replaceAll("_" + variant + "$1"))
+                .matcher(sql)
                 .replaceAll(match -> match.group(1)
                         + new BigDecimal(match.group(2)).multiply(factor).toPlainString());
     }

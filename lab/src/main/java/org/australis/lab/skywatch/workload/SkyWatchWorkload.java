@@ -116,6 +116,11 @@ public final class SkyWatchWorkload {
                 query.regionIndexes());
     }
 
+    /** Returns a query like {@code query}, with other constants, and with {@code number} in its name and in those of its views. */
+    public static SkyWatchQuery createFurtherQuery(SkyWatchQuery query, int number) {
+        return QueryVariants.createFurtherQuery(query, number);
+    }
+
     private static List<Integer> listOwnRegions(SkyWatchQuery query) {
         return query.family() == QueryFamily.SITE_CLUSTER ? query.regionIndexes() : List.of();
     }
