@@ -21,7 +21,8 @@ final class BacklogAdmission {
     private final long maxSmallStateBytes;
 
     private final long requestTimeoutNanos;
-    private final Map<Lane, Request> requestsByLane = new HashMap<>();
+    /** Oldest first. */
+    private final LinkedHashMap<Lane, Request> requestsByLane = new LinkedHashMap<>();
 
     BacklogAdmission(Environment environment, LaneMemory memory) {
         this.memory = memory;
@@ -34,7 +35,9 @@ final class BacklogAdmission {
     /** Returns whether the lane of {@code state} may run a step over backlog now. */
     boolean tryAdmitStep(LaneState state) {
         long now = clock.monotonicNanos();
-        requestsByLane.values().removeIf(request -> now - request.timeNanos() > requestTimeoutNanos);
+        while (!requestsByLane.isEmpty() && now - requestsByLane.firstEntry().getValue().timeNanos() > requestTimeoutNanos) {
+            requestsByLane.pollFirstEntry();
+        }
         recordProgress(state);
         return memory.countStableBytes() <= maxSharedBytes
                 || requestsByLane.values().stream()
@@ -44,6 +47,6 @@ final class BacklogAdmission {
 
     /** Records the size of a lane's state after a step over backlog. */
     void recordProgress(LaneState state) {
-        requestsByLane.put(state.getLane(), new Request(state.getStateBytes(), clock.monotonicNanos()));
+        requestsByLane.putLast(state.getLane(), new Request(state.getStateBytes(), clock.monotonicNanos()));
     }
 }

@@ -70,9 +70,10 @@ final class TableInput {
 
     ScanReader openReader(ScanScope scope, ScanReader.Listener listener) {
         applyTable(scope.table());
-        updateDemand(
-                Stream.concat(listScopes().stream(), Stream.of(scope)).toList(),
-                demand.version().selection().contains(scope.selection()));
+        boolean keepsSelection = demand.version().selection().contains(scope.selection());
+        if (!keepsSelection || scope.deadlineNanos() < demand.deadlineNanos() || releaseNanos != Long.MAX_VALUE) {
+            updateDemand(Stream.concat(listScopes().stream(), Stream.of(scope)).toList(), keepsSelection);
+        }
         BitSet streams = new BitSet();
         scope.streams().forEach(stream -> streams.set(table.findIndex(stream)));
         ReaderGroup group = groupsByKey.computeIfAbsent(
@@ -85,9 +86,12 @@ final class TableInput {
                 _ -> createGroup(scope));
         TableReader reader =
                 new TableReader(this, scope, group, demand.version().number(), resources, listener);
-        readersByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(reader);
+        List<TableReader> readers = readersByGroup.computeIfAbsent(group, _ -> new ArrayList<>());
+        readers.add(reader);
         group.addListener(listener);
-        updateCandidates();
+        if (scope.queryId() <= readers.getFirst().getScope().queryId()) {
+            updateCandidates();
+        }
         changeReporter.scheduleRun();
         return reader;
     }

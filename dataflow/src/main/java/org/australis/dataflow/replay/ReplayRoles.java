@@ -31,6 +31,11 @@ public final class ReplayRoles {
 
     private static final long MIN_COPY_BYTES = 250_000;
 
+    /** More roles without a backlog than this take turns to look for one, up to {@link #MAX_UPDATE_STRIDE} rounds apart. */
+    private static final int MAX_UPDATE_COUNT = 256;
+
+    private static final int MAX_UPDATE_STRIDE = 8;
+
     /** The request and the response of {@link #EXCHANGE_REPORTS}. */
     record Reports(String node, List<ReplayRole.Report> reports) {}
 
@@ -43,6 +48,7 @@ public final class ReplayRoles {
     private final Map<String, Set<FragmentId>> answeredFragments = new HashMap<>();
 
     private Scheduler.@Nullable Timer timer;
+    private long updateRoundCount;
     private long nextIntermediateCopyNanos = Long.MIN_VALUE;
 
     ReplayRoles(Endpoint endpoint) {
@@ -76,7 +82,13 @@ public final class ReplayRoles {
     }
 
     void updateRoles() {
-        replicas.values().forEach(replica -> replica.progressUpdater().run());
+        int stride = Math.clamp(Math.ceilDiv(replicas.size(), MAX_UPDATE_COUNT), 1, MAX_UPDATE_STRIDE);
+        long index = updateRoundCount++;
+        for (Replica replica : replicas.values()) {
+            if (index++ % stride == 0 || replica.role().getState() != ReplayRole.State.CURRENT) {
+                replica.progressUpdater().run();
+            }
+        }
     }
 
     private void sendReports() {

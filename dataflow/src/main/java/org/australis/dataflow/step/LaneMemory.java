@@ -55,6 +55,9 @@ public final class LaneMemory {
         void onMemoryFailure(RuntimeException error);
     }
 
+    /** Each fork and each step over backlog needs the size of all stable state, so measuring it takes quadratic time. */
+    private static final int MAX_MEASURED_HOLDER_COUNT = 256;
+
     private record Candidate(Holder holder, long byteCount) {}
 
     private final Map<Holder, Usage> usageByHolder = new LinkedHashMap<>();
@@ -73,6 +76,7 @@ public final class LaneMemory {
     /** The state of all lanes at the last {@link #enforceQuota}, plus its growth since. */
     private long estimatedBytes;
 
+    private long enforcedTentativeBytes;
     private boolean isOverflowReported;
 
     LaneMemory(HeapBudget heap) {
@@ -100,14 +104,15 @@ public final class LaneMemory {
     /** Discards the largest trailing lanes and then the largest tentative states, until the rest fits. Call it periodically. */
     public void enforceQuota() {
         measureHolders();
-        long stableBytes = countStableBytes();
+        long stableBytes = measureStableBytes();
         // Lanes that have grown since their admission get some tolerance, because they end soon.
         discardWhile(
                 () -> totalUsage.trailingBytes() > (computeFreeBytes(stableBytes) < 0 ? 0 : trailingQuotaBytes * 3 / 2),
                 Usage::trailingBytes,
                 Holder::discardTrailingLane);
         discardWhile(() -> computeFreeBytes(stableBytes) < 0, Usage::countBytes, Holder::discardTentativeState);
-        estimatedBytes = stableBytes + totalUsage.countBytes();
+        enforcedTentativeBytes = totalUsage.countBytes();
+        estimatedBytes = stableBytes + enforcedTentativeBytes;
         isOverflowReported = false;
         while (!failedHolders.isEmpty()) {
             Map.Entry<Holder, RuntimeException> failure = failedHolders.pollFirstEntry();
@@ -117,7 +122,14 @@ public final class LaneMemory {
         }
     }
 
+    /** Among many fragments, it returns the size at the last {@link #enforceQuota}, plus the growth of all lanes since. */
     public long countStableBytes() {
+        return usageByHolder.size() <= MAX_MEASURED_HOLDER_COUNT
+                ? measureStableBytes()
+                : Math.max(0, estimatedBytes - enforcedTentativeBytes);
+    }
+
+    private long measureStableBytes() {
         return usageByHolder.keySet().stream().mapToLong(Holder::getStableBytes).sum();
     }
 
