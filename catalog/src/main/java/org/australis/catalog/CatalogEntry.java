@@ -1,5 +1,8 @@
 package org.australis.catalog;
 
+import java.util.function.Supplier;
+import java.util.Map;
+import java.util.HashMap;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -19,11 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One version of the value of a key. Values are deflated JSON, and are decoded on first use. */
 final class CatalogEntry {
+    private static final int MAX_DERIVED_VALUE_COUNT = 1024;
+
     private final String key;
     private final long version;
     private final byte[] value;
     private @Nullable Object decodedValue;
     private @Nullable SoftReference<Object> cachedValue;
+    private @Nullable Map<Object, Object> derivedValues;
     private int jsonBytes;
     private boolean hasCurrentFormat;
 
@@ -94,6 +100,15 @@ final class CatalogEntry {
             }
         }
         return kind.type().cast(decoded);
+    }
+
+    /** See {@link CatalogSnapshot#deriveValue}. Equal keys must have results of one type. */
+    @SuppressWarnings("unchecked")
+    synchronized <R> R deriveValue(Object derivationKey, Supplier<R> supplier) {
+        if (derivedValues == null || derivedValues.size() > MAX_DERIVED_VALUE_COUNT) {
+            derivedValues = new HashMap<>();
+        }
+        return (R) derivedValues.computeIfAbsent(derivationKey, _ -> supplier.get());
     }
 
     /** Returns 0 unless the entry keeps a decoded value for good. */

@@ -1,5 +1,6 @@
 package org.australis.catalog;
 
+import java.util.function.Function;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,15 @@ public interface CatalogSnapshot {
 
     /** Returns the entries of a kind in the order of their names. */
     <T> List<T> list(CatalogKind<T> kind);
+
+    /** Returns the entries of a kind whose names begin with {@code namePrefix}, in the order of their names. */
+    <T> List<T> list(CatalogKind<T> kind, String namePrefix);
+
+    /**
+     * Returns the result of {@code function} for an existing entry. All snapshots with that version of the entry share it, so it must be
+     * immutable, and depend only on the entry's value and on {@code key}.
+     */
+    <T, R> R deriveValue(CatalogKind<T> kind, String name, Object key, Function<T, R> function);
 
     /** Returns the version at which an entry last changed, or 0 if it does not exist. */
     long getEntryVersion(CatalogKind<?> kind, String name);

@@ -1,5 +1,12 @@
 package org.australis.catalog;
 
+import java.util.function.ToLongFunction;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.function.Function;
+import java.util.Iterator;
+import java.util.function.Predicate;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -20,10 +27,14 @@ public final class CatalogState implements CatalogSnapshot {
     /** A node of {@link #entriesByKey}, and one of its copy in {@link #statesByOmittedKind}. */
     private static final long INDEX_BYTES_PER_ENTRY = 80;
 
+    private static final long UNKNOWN_TOTAL = -1;
+
     private final long version;
     private final long lastDeleteVersion;
     private final NavigableMap<String, CatalogEntry> entriesByKey;
     private final HashChain hashes;
+    private volatile long sizeBytes = UNKNOWN_TOTAL;
+    private volatile long jsonBytes = UNKNOWN_TOTAL;
     private @Nullable Map<CatalogKind<?>, CatalogState> statesByOmittedKind;
 
     private CatalogState(
@@ -50,6 +61,61 @@ public final class CatalogState implements CatalogSnapshot {
         return selectEntries(entriesByKey, kind).values().stream()
                 .map(entry -> entry.decodeValue(kind, this))
                 .toList();
+    }
+
+    @Override
+    public <T> List<T> list(CatalogKind<T> kind, String namePrefix) {
+        String keyPrefix = kind.toKey(namePrefix);
+        List<T> values = new ArrayList<>();
+        for (CatalogEntry entry : entriesByKey.tailMap(keyPrefix).values()) {
+            if (!entry.getKey().startsWith(keyPrefix)) {
+                break;
+            }
+            values.add(entry.decodeValue(kind, this));
+        }
+        return values;
+    }
+
+    @Override
+    public <T, R> R deriveValue(CatalogKind<T> kind, String name, Object key, Function<T, R> function) {
+        T value = get(kind, name);
+        return Objects.requireNonNull(entriesByKey.get(kind.toKey(name))).deriveValue(key, () -> function.apply(value));
+    }
+
+    /** Returns whether more than {@code maxCount} entries of {@code kind} have a name that passes {@code filter}. It decodes none. */
+    public boolean exceedsCount(CatalogKind<?> kind, Predicate<String> filter, int maxCount) {
+        int nameIndex = kind.toKey("").length();
+        return entriesByKey.size() > maxCount
+                && selectEntries(entriesByKey, kind).keySet().stream().filter(key -> filter.test(key.substring(nameIndex))).count() > maxCount;
+    }
+
+    /** Returns the keys of the entries that were added, changed or deleted between {@code previous} and this state. */
+    public List<String> listChangedKeys(CatalogState previous) {
+        List<String> keys = new ArrayList<>();
+        Iterator<CatalogEntry> oldEntries = previous.entriesByKey.values().iterator();
+        Iterator<CatalogEntry> newEntries = entriesByKey.values().iterator();
+        CatalogEntry oldEntry = takeNext(oldEntries);
+        CatalogEntry newEntry = takeNext(newEntries);
+        while (oldEntry != null && newEntry != null) {
+            boolean isSame = oldEntry.equals(newEntry);
+            int order = isSame ? 0 : oldEntry.getKey().compareTo(newEntry.getKey());
+            if (!isSame) {
+                keys.add((order < 0 ? oldEntry : newEntry).getKey());
+            }
+            oldEntry = order <= 0 ? takeNext(oldEntries) : oldEntry;
+            newEntry = order >= 0 ? takeNext(newEntries) : newEntry;
+        }
+        for (; oldEntry != null; oldEntry = takeNext(oldEntries)) {
+            keys.add(oldEntry.getKey());
+        }
+        for (; newEntry != null; newEntry = takeNext(newEntries)) {
+            keys.add(newEntry.getKey());
+        }
+        return keys;
+    }
+
+    private static @Nullable CatalogEntry takeNext(Iterator<CatalogEntry> entries) {
+        return entries.hasNext() ? entries.next() : null;
     }
 
     @Override
@@ -117,11 +183,25 @@ public final class CatalogState implements CatalogSnapshot {
         transaction.deletes().forEach(nextEntries::remove);
         transaction.puts().forEach((key, value) -> nextEntries.put(key, new CatalogEntry(key, version + 1, value)));
         discardStaleConversions(nextEntries);
-        return new CatalogState(
+        CatalogState next = new CatalogState(
                 version + 1,
                 transaction.deletes().isEmpty() ? lastDeleteVersion : version + 1,
                 nextEntries,
                 HashChain.EMPTY);
+        Set<String> changedKeys = new HashSet<>(transaction.deletes());
+        changedKeys.addAll(transaction.puts().keySet());
+        next.sizeBytes = adjustTotal(sizeBytes, next, changedKeys, CatalogEntry::getSizeBytes);
+        next.jsonBytes = adjustTotal(jsonBytes, next, changedKeys, CatalogEntry::computeJsonBytes);
+        return next;
+    }
+
+    /** Returns the sum of {@code measure} in {@code next}, if that in this state is the known {@code total}. */
+    private long adjustTotal(long total, CatalogState next, Set<String> changedKeys, ToLongFunction<CatalogEntry> measure) {
+        return total == UNKNOWN_TOTAL ? total : total + next.sumEntries(changedKeys, measure) - sumEntries(changedKeys, measure);
+    }
+
+    private long sumEntries(Set<String> keys, ToLongFunction<CatalogEntry> measure) {
+        return keys.stream().map(entriesByKey::get).filter(Objects::nonNull).mapToLong(measure).sum();
     }
 
     /**
@@ -163,16 +243,18 @@ public final class CatalogState implements CatalogSnapshot {
 
     /** Returns the size of the keys and the encoded values. */
     public long getSizeBytes() {
-        return entriesByKey.values().stream()
-                .mapToLong(CatalogEntry::getSizeBytes)
-                .sum();
+        if (sizeBytes == UNKNOWN_TOTAL) {
+            sizeBytes = entriesByKey.values().stream().mapToLong(CatalogEntry::getSizeBytes).sum();
+        }
+        return sizeBytes;
     }
 
     /** Returns the size of the inflated values, to which their heap size is roughly proportional. */
     public long computeJsonBytes() {
-        return entriesByKey.values().stream()
-                .mapToLong(CatalogEntry::computeJsonBytes)
-                .sum();
+        if (jsonBytes == UNKNOWN_TOTAL) {
+            jsonBytes = entriesByKey.values().stream().mapToLong(CatalogEntry::computeJsonBytes).sum();
+        }
+        return jsonBytes;
     }
 
     /** Returns the heap that the entries take now, without softly cached values. A decoded value takes twice its JSON. */

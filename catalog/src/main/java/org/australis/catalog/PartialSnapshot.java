@@ -1,5 +1,6 @@
 package org.australis.catalog;
 
+import java.util.function.Function;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,16 @@ record PartialSnapshot(CatalogSnapshot shared, CatalogKind<?> partialKind, Catal
     @Override
     public <T> List<T> list(CatalogKind<T> kind) {
         return selectSource(kind).list(kind);
+    }
+
+    @Override
+    public <T> List<T> list(CatalogKind<T> kind, String namePrefix) {
+        return selectSource(kind).list(kind, namePrefix);
+    }
+
+    @Override
+    public <T, R> R deriveValue(CatalogKind<T> kind, String name, Object key, Function<T, R> function) {
+        return selectSource(kind).deriveValue(kind, name, key, function);
     }
 
     @Override

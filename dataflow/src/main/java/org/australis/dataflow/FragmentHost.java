@@ -1,5 +1,10 @@
 package org.australis.dataflow;
 
+import java.util.stream.Stream;
+import java.util.Collection;
+import java.util.ArrayList;
+import org.australis.catalog.CatalogState;
+import java.util.NavigableMap;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -67,9 +72,11 @@ public final class FragmentHost {
     private final FrontierCommitter frontiers;
     private final ReplicaServices replicaServices;
     private final FileTransfer fileTransfer;
-    private final Map<Long, DeployedQuery> queries = new TreeMap<>();
+    private final NavigableMap<Long, DeployedQuery> queries = new TreeMap<>();
     private final Set<FragmentId> assignedFragments = new LinkedHashSet<>();
     private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
+    private CatalogState appliedSnapshot = CatalogState.EMPTY;
+    private boolean hasUnknownDirectories;
     private long nextRestartNanos;
     private int scrubCount;
     private long guardRoundCount;
@@ -132,7 +139,7 @@ public final class FragmentHost {
         endpoint.rpc()
                 .register(
                         OpenSessions.LIST_OPEN_SESSIONS, id -> CompletableFuture.completedFuture(listOpenSessions(id)));
-        catalog.addListener(this::applyCatalog);
+        catalog.addListener(_ -> applyCatalog(catalog.getSnapshot()));
         applyCatalog(catalog.getSnapshot());
         frontiers.synchronizeCatalog(catalog);
         DigestExchange digests = new DigestExchange(endpoint, replicas);
@@ -253,67 +260,99 @@ public final class FragmentHost {
         return mayHaveRetention;
     }
 
-    private void applyCatalog(CatalogSnapshot snapshot) {
-        Set<Long> queryIds = new HashSet<>();
-        assignedFragments.clear();
-        for (QueryEntry entry : snapshot.list(QueryEntry.KIND)) {
-            queryIds.add(entry.id());
-            DeployedQuery query = queries.computeIfAbsent(
-                    entry.id(), _ -> new DeployedQuery(catalog, entry, endpoint.capacities(), guard::isStateScarce));
-            query.update(entry);
-            collectAssignments(query);
+    /** Visits only the queries that have changed, unless the change is global. */
+    private void applyCatalog(CatalogState snapshot) {
+        CatalogChange change = CatalogChange.compareStates(appliedSnapshot, snapshot);
+        // If this call throws, the next change is global.
+        appliedSnapshot = CatalogState.EMPTY;
+        applyChange(change, snapshot);
+        appliedSnapshot = snapshot;
+    }
+
+    private void applyChange(CatalogChange change, CatalogState snapshot) {
+        List<FragmentId> previousIds = change.isGlobal()
+                ? Stream.concat(replicas.keySet().stream(), assignedFragments.stream()).distinct().toList()
+                : listLocalFragments(change.previousEntries());
+        Set<Long> deletedIds = new HashSet<>(change.isGlobal() ? queries.keySet() : change.previousEntries().stream().map(QueryEntry::id).toList());
+        change.entries().forEach(entry -> deletedIds.remove(entry.id()));
+        List<FragmentId> ids = listLocalFragments(change.entries());
+        previousIds.forEach(assignedFragments::remove);
+        assignedFragments.addAll(ids);
+        List<DeployedQuery> changedQueries = change.entries().stream().map(this::updateQuery).toList();
+        if (queries.keySet().removeAll(deletedIds)) {
+            consumerCheckpoints.retainQueries(queries.keySet());
         }
-        queries.keySet().retainAll(queryIds);
-        input.applyCatalog(snapshot);
+        if (change.isGlobal()) {
+            input.applyCatalog(snapshot);
+        }
         replay.applyCatalog(snapshot);
-        consumerCheckpoints.retainQueries(queryIds);
         failures.applyCatalog(queries, assignedFragments);
-        frontiers.applyAssignments(assignedFragments);
-        for (FragmentId id : List.copyOf(replicas.keySet())) {
-            if (!assignedFragments.contains(id)) {
-                Objects.requireNonNull(replicas.remove(id)).close();
-                endpoint.storage().delete(id.toDirectory());
-            }
+        if (change.isGlobal() || !ids.equals(previousIds)) {
+            frontiers.applyAssignments(assignedFragments);
         }
-        deleteUnassignedDirectories(
-                queryIds.stream().mapToLong(Long::longValue).max().orElse(-1));
-        replicas.values().forEach(StageReplica::applyCatalog);
-        startReplicas();
-        if (snapshot.getVersion() > 0) {
+        previousIds.stream().filter(id -> !assignedFragments.contains(id)).forEach(this::deleteReplica);
+        if (change.isGlobal() || hasUnknownDirectories) {
+            deleteUnassignedDirectories(queries.isEmpty() ? -1 : queries.lastKey());
+        }
+        ids.stream().map(replicas::get).filter(Objects::nonNull).forEach(StageReplica::applyCatalog);
+        startReplicas(ids);
+        if (!change.isGlobal()) {
+            ingestFloors.lowerFloors(changedQueries, queries);
+        } else if (snapshot.getVersion() > 0) {
             ingestFloors.updateFloors(queries);
         }
     }
 
-    private void collectAssignments(DeployedQuery query) {
-        QueryEntry entry = query.getEntry();
-        for (int stage = query.findFirstHostedStage(); stage < entry.stages().size(); stage++) {
-            List<List<String>> replicasByPartition = entry.stages().get(stage).replicasByPartition();
-            for (int partition = 0; partition < replicasByPartition.size(); partition++) {
-                if (replicasByPartition.get(partition).contains(endpoint.name())) {
-                    assignedFragments.add(new FragmentId(entry.id(), stage, partition));
+    private DeployedQuery updateQuery(QueryEntry entry) {
+        DeployedQuery query = queries.computeIfAbsent(
+                entry.id(), _ -> new DeployedQuery(catalog, entry, endpoint.capacities(), guard::isStateScarce));
+        query.update(entry);
+        return query;
+    }
+
+    private List<FragmentId> listLocalFragments(List<QueryEntry> entries) {
+        List<FragmentId> ids = new ArrayList<>();
+        for (QueryEntry entry : entries) {
+            for (int stage = entry.findFirstHostedStage(); stage < entry.stages().size(); stage++) {
+                List<List<String>> replicasByPartition = entry.stages().get(stage).replicasByPartition();
+                for (int partition = 0; partition < replicasByPartition.size(); partition++) {
+                    if (replicasByPartition.get(partition).contains(endpoint.name())) {
+                        ids.add(new FragmentId(entry.id(), stage, partition));
+                    }
                 }
             }
         }
+        return ids;
+    }
+
+    /** A replica that has failed to start may have a directory too. */
+    private void deleteReplica(FragmentId id) {
+        StageReplica replica = replicas.remove(id);
+        if (replica != null) {
+            replica.close();
+        }
+        endpoint.storage().delete(id.toDirectory());
     }
 
     /** Deletes what was unassigned while the node was down. Query ids ascend, so a larger id may be one not yet known. */
     private void deleteUnassignedDirectories(long maxQueryId) {
         Set<String> assignedDirectories =
                 assignedFragments.stream().map(FragmentId::toDirectory).collect(Collectors.toSet());
+        hasUnknownDirectories = false;
         for (String name : endpoint.storage().list(FragmentId.ROOT_DIRECTORY)) {
             String directory = FragmentId.ROOT_DIRECTORY + "/" + name;
-            if (!assignedDirectories.contains(directory)
-                    && Long.parseLong(name.substring(0, name.indexOf('-'))) <= maxQueryId) {
+            if (Long.parseLong(name.substring(0, name.indexOf('-'))) > maxQueryId) {
+                hasUnknownDirectories = true;
+            } else if (!assignedDirectories.contains(directory)) {
                 endpoint.storage().delete(directory);
             }
         }
     }
 
     /** Starts one replica per turn of the event loop, since restoring one can take many milliseconds. */
-    private void startReplicas() {
-        nextRestartNanos = endpoint.monotonicNanos() + 4 * endpoint.timeouts().retryIntervalNanos();
+    private void startReplicas(Collection<FragmentId> ids) {
         startNextReplica(new ArrayDeque<>(
-                assignedFragments.stream().filter(id -> findReplica(id) == null).toList()));
+                ids.stream().filter(id -> findReplica(id) == null).toList()));
     }
 
     private void startNextReplica(ArrayDeque<FragmentId> pendingIds) {
@@ -355,6 +394,7 @@ public final class FragmentHost {
     private void startPolling() {
         if (!isPolling) {
             isPolling = true;
+            nextRestartNanos = endpoint.monotonicNanos() + 4 * endpoint.timeouts().retryIntervalNanos();
             Scheduler scheduler = endpoint.scheduler();
             scheduler.scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos() / 2, this::poll);
             scheduler.scheduleRepeatedly(2 * endpoint.timeouts().heartbeatIntervalNanos(), this::enforceDueQuotas);
@@ -382,9 +422,10 @@ public final class FragmentHost {
         long now = endpoint.monotonicNanos();
         poller.runRound(now);
         if (now >= nextRestartNanos) {
+            nextRestartNanos = now + 4 * endpoint.timeouts().retryIntervalNanos();
             failures.submitFailures();
             scrubNextReplica();
-            startReplicas();
+            startReplicas(assignedFragments);
         }
     }
 }

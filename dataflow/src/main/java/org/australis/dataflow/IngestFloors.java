@@ -1,5 +1,8 @@
 package org.australis.dataflow;
 
+import org.australis.catalog.metadata.TableEntry;
+import java.util.Objects;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -41,8 +44,10 @@ final class IngestFloors {
     private final LocalPartitions partitions;
     private final ConsumerCheckpoints checkpoints;
 
-    /** The start of each scan in each region, which takes a pass over its streams. */
-    private final IdentityHashMap<QueryStreams.Scan, Map<String, Long>> startsByScan = new IdentityHashMap<>();
+    /** The start of each list of streams in each region, which takes a pass over them. Scans with equal streams share their list. */
+    private final IdentityHashMap<List<TableEntry.Stream>, Map<String, Long>> startsByStreams = new IdentityHashMap<>();
+
+    private final Map<PartitionId, Long> floors = new HashMap<>();
 
     IngestFloors(Endpoint endpoint, Catalog catalog, LocalPartitions partitions, ConsumerCheckpoints checkpoints) {
         this.endpoint = endpoint;
@@ -56,19 +61,32 @@ final class IngestFloors {
     }
 
     void updateFloors(Map<Long, DeployedQuery> queries) {
-        Set<QueryStreams.Scan> usedScans = Collections.newSetFromMap(new IdentityHashMap<>());
+        floors.clear();
+        Set<List<TableEntry.Stream>> usedStreams = setFloors(List.of(), queries);
+        startsByStreams.keySet().retainAll(usedStreams);
+    }
 
+    /** Makes the floors cover {@code changedQueries}. What those no longer need is released by the next {@link #updateFloors}. */
+    void lowerFloors(Collection<DeployedQuery> changedQueries, Map<Long, DeployedQuery> queries) {
+        setFloors(changedQueries, queries);
+    }
+
+    /** Returns the lists of streams that it has used. */
+    private Set<List<TableEntry.Stream>> setFloors(Collection<DeployedQuery> changedQueries, Map<Long, DeployedQuery> queries) {
+        Set<List<TableEntry.Stream>> usedStreams = Collections.newSetFromMap(new IdentityHashMap<>());
         for (PartitionEntry partition : catalog.getSnapshot().list(PartitionEntry.KIND)) {
             PartitionView view = partitions.findStoredPartition(partition.id());
+            Long knownFloor = floors.remove(partition.id());
             if (view != null) {
-                long floor = Timestamps.END;
-                for (DeployedQuery query : queries.values()) {
-                    floor = Math.min(floor, findFloor(query, partition.id(), usedScans));
+                long floor = Objects.requireNonNullElse(knownFloor, Timestamps.END);
+                for (DeployedQuery query : knownFloor == null ? queries.values() : changedQueries) {
+                    floor = Math.min(floor, findFloor(query, partition.id(), usedStreams));
                 }
+                floors.put(partition.id(), floor);
                 view.setConsumerFloor(floor);
             }
         }
-        startsByScan.keySet().retainAll(usedScans);
+        return usedStreams;
     }
 
     void shareReports() {
@@ -95,15 +113,14 @@ final class IngestFloors {
         }
     }
 
-    private long findFloor(DeployedQuery query, PartitionId partition, Set<QueryStreams.Scan> usedScans) {
+    private long findFloor(DeployedQuery query, PartitionId partition, Set<List<TableEntry.Stream>> usedStreams) {
         long floor = Timestamps.END;
         for (int scan = 0; scan < query.getEntry().scans().size() && query.holdsInput(); scan++) {
             if (query.getScan(scan).table().equals(partition.table())) {
                 // The catalog lists a new stream before the log has it.
                 QueryStreams.Scan streams = query.getStreams().scans().get(scan);
-                usedScans.add(streams);
-                long streamStart = startsByScan
-                        .computeIfAbsent(streams, _ -> new HashMap<>())
+                usedStreams.add(streams.streams());
+                long streamStart = startsByStreams.computeIfAbsent(streams.streams(), _ -> new HashMap<>())
                         .computeIfAbsent(partition.region(), streams::findStart);
                 QueryPlan.StageInput step = new QueryPlan.StageInput(true, scan);
                 int stage = query.findConsumerStage(step);

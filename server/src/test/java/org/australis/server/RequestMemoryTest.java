@@ -235,7 +235,7 @@ class RequestMemoryTest {
     @Test
     @Timeout(900)
     void queriesAndViewsBeyondTheLimitsAreRefused() {
-        assertLimit(2_000, index -> "CREATE VIEW v" + index + " AS SELECT beam FROM beams", "at most 2000 views");
+        assertLimit(2_000, index -> "CREATE VIEW v" + index + " AS SELECT beam FROM beams", "at most 5000 views");
         assertLimit(
                 2_000,
                 index -> "CREATE QUERY q" + index + " WITH (replicas = 1) AS SELECT beam FROM beams",

@@ -175,7 +175,7 @@ public record QueryEntry(
 
     /** Returns the entries that compute lost spans of this version's record. */
     public List<QueryEntry> listRepairs(CatalogSnapshot snapshot) {
-        return snapshot.list(KIND).stream()
+        return snapshot.list(KIND, resolveQueryName() + REPAIR_MARKER).stream()
                 .filter(entry -> entry.repair != null && entry.repair.versionId() == id)
                 .toList();
     }
@@ -200,7 +200,17 @@ public record QueryEntry(
 
     /** Returns the name that statements use for the query of this version or repair. */
     public String resolveQueryName() {
-        return name.replaceFirst("@.*", "");
+        return resolveQueryName(name);
+    }
+
+    public static String resolveQueryName(String entryName) {
+        int index = entryName.indexOf('@');
+        return index < 0 ? entryName : entryName.substring(0, index);
+    }
+
+    /** Returns all versions and repairs of the query {@code queryName}, in the order of their names. */
+    public static List<QueryEntry> listEntries(CatalogSnapshot snapshot, String queryName) {
+        return Stream.concat(Stream.ofNullable(snapshot.find(KIND, queryName)), snapshot.list(KIND, queryName + "@").stream()).toList();
     }
 
     /** Returns a running repair of {@code version} that has the SQL, plan, start and placement of this entry. */

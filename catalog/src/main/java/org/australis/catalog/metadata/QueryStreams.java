@@ -41,25 +41,13 @@ public record QueryStreams(List<Scan> scans) {
     }
 
     public static QueryStreams find(CatalogSnapshot snapshot, QueryEntry query) {
-        return find(snapshot, query, scan -> compileMatcher(snapshot, query, scan));
-    }
-
-    /** {@code matchers} returns the result of {@link #compileMatcher} for a scan index. */
-    public static QueryStreams find(CatalogSnapshot snapshot, QueryEntry query, IntFunction<StreamMatcher> matchers) {
         List<TableEntry> tables = query.plan().scans().stream()
                 .map(scan -> snapshot.get(TableEntry.KIND, scan.table()))
                 .toList();
         List<List<TableEntry.Stream>> streamsByScan = new ArrayList<>();
         boolean hasEventStream = false;
         for (int scan = 0; scan < tables.size(); scan++) {
-            StreamMatcher matcher = matchers.apply(scan);
-            long lastVersion = query.scans().get(scan).lastMembershipVersion();
-            Predicate<String> isEligible = createNameFilter(snapshot, query, scan);
-            List<TableEntry.Stream> streams = tables.get(scan).streams().stream()
-                    .filter(stream -> stream.membershipVersion() <= lastVersion
-                            && isEligible.test(stream.name())
-                            && matcher.matches(stream.name(), stream.site()))
-                    .toList();
+            List<TableEntry.Stream> streams = selectStreams(snapshot, query, scan);
             streamsByScan.add(streams);
             // The versions of a temporal join produce no output by themselves.
             hasEventStream |= !streams.isEmpty() && !query.plan().readsVersions(new QueryPlan.StageInput(true, scan));
@@ -77,17 +65,29 @@ public record QueryStreams(List<Scan> scans) {
         return new QueryStreams(List.copyOf(scans));
     }
 
-    /** Returns which streams a scan may read. A recomputation omits those created after its version had released its input. */
-    public static Predicate<String> createNameFilter(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {
-        Set<String> names = findEligibleNames(snapshot, query, scanIndex);
-        return name -> names == null || names.contains(name);
+    /** Scans with an equal {@link StreamFilter} share the result. */
+    private static List<TableEntry.Stream> selectStreams(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {
+        QueryPlan.Scan scan = query.plan().scans().get(scanIndex);
+        return new StreamFilter(scan.streamPredicate(), query.scans().get(scanIndex).lastMembershipVersion(), findStreamCount(snapshot, query, scanIndex))
+                .selectStreams(snapshot, scan.table());
     }
 
-    /** Returns the names that pass {@link #createNameFilter}, or null if every name does. */
+    /** Returns the names of the streams that a scan may read, or null for all. */
     public static @Nullable Set<String> findEligibleNames(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {
+        int streamCount = findStreamCount(snapshot, query, scanIndex);
+        return streamCount == Integer.MAX_VALUE
+                ? null
+                : snapshot.get(TableEntry.KIND, query.plan().scans().get(scanIndex).table()).streams().stream()
+                        .limit(streamCount)
+                        .map(TableEntry.Stream::name)
+                        .collect(Collectors.toSet());
+    }
+
+    /** A recomputation omits the streams that were created after its version had released its input. */
+    private static int findStreamCount(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {
         QueryEntry.Repair repair = query.repair();
         if (repair == null || query.continuesFailedVersion()) {
-            return null;
+            return Integer.MAX_VALUE;
         }
         QueryEntry.RepairStreams repairStreams = repair.streams();
         QueryEntry version = query.findVersion(snapshot, repair.versionId());
@@ -95,13 +95,7 @@ public record QueryStreams(List<Scan> scans) {
         List<Integer> streamCounts = repairStreams != null
                 ? repairStreams.streamCounts()
                 : recordEnd != null ? recordEnd.streamCounts() : null;
-        if (streamCounts == null) {
-            return null;
-        }
-        return snapshot.get(TableEntry.KIND, query.plan().scans().get(scanIndex).table()).streams().stream()
-                .limit(streamCounts.get(scanIndex))
-                .map(TableEntry.Stream::name)
-                .collect(Collectors.toSet());
+        return streamCounts == null ? Integer.MAX_VALUE : streamCounts.get(scanIndex);
     }
 
     public static StreamMatcher compileMatcher(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {

@@ -37,15 +37,12 @@ final class NodeConnections {
 
     NodeConnections(ClusterConfig config, CatalogSnapshot snapshot) {
         groups = new QueryGroups(config);
-        Map<List<@Nullable Object>, ScanStreams> streamsByPredicate = new HashMap<>();
         for (QueryEntry query : snapshot.list(QueryEntry.KIND).stream()
                 .sorted(Comparator.comparingLong(QueryEntry::id))
                 .toList()) {
             if (!query.dropped()) {
                 List<ScanStreams> inputs = query.plan().scans().stream()
-                        .map(scan -> streamsByPredicate.computeIfAbsent(
-                                Arrays.asList(scan.table(), scan.streamPredicate()),
-                                _ -> ScanStreams.resolve(scan, snapshot)))
+                        .map(scan -> ScanStreams.resolve(scan, snapshot))
                         .toList();
                 addQuery(
                         query.maxDelayNanos(),

@@ -1,5 +1,8 @@
 package org.australis.catalog.placement;
 
+import org.jspecify.annotations.Nullable;
+import org.australis.catalog.metadata.StreamFilter;
+import org.australis.engine.plan.Expression;
 import java.util.List;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.TableEntry;
@@ -12,22 +15,19 @@ import org.australis.engine.plan.QueryPlan;
  * @param regions the regions of those streams, in the order of their names
  */
 public record ScanStreams(List<String> regions, int readStreamCount, int totalStreamCount) {
+    private record Key(@Nullable Expression streamPredicate) {}
+
     public static ScanStreams resolve(QueryPlan.Scan scan, CatalogSnapshot snapshot) {
         TableEntry table = snapshot.find(TableEntry.KIND, scan.table());
         if (table == null) {
             return new ScanStreams(List.of(), 0, 0);
         }
-        StreamMatcher matcher = StreamMatcher.compile(table.definition(), scan.streamPredicate());
-        List<TableEntry.Stream> streams = table.streams().stream()
-                .filter(stream -> matcher.matches(stream.name(), stream.site()))
-                .toList();
-        return new ScanStreams(
-                streams.stream()
-                        .map(TableEntry.Stream::region)
-                        .distinct()
-                        .sorted()
-                        .toList(),
-                streams.size(),
-                table.streams().size());
+        List<TableEntry.Stream> streams = new StreamFilter(scan.streamPredicate()).selectStreams(snapshot, scan.table());
+        return snapshot.deriveValue(
+                TableEntry.KIND,
+                scan.table(),
+                new Key(scan.streamPredicate()),
+                _ -> new ScanStreams(
+                        streams.stream().map(TableEntry.Stream::region).distinct().sorted().toList(), streams.size(), table.streams().size()));
     }
 }

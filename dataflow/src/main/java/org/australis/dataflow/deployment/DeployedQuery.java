@@ -61,7 +61,7 @@ public final class DeployedQuery {
     private @Nullable QueryStreams streams;
     private long outputEnd = Timestamps.END;
 
-    /** The result of {@link #listRepairs} for {@link #repairsSnapshot}. Each replica polls it, and computing it reads all queries. */
+    /** The result of {@link #listRepairs} for {@link #repairsSnapshot}. Each replica polls it. */
     private List<QueryEntry> repairs = List.of();
 
     private WeakReference<CatalogSnapshot> repairsSnapshot = new WeakReference<>(null);
@@ -275,7 +275,7 @@ public final class DeployedQuery {
     /** Returns the streams of the running query. They change only with the membership version of a table. */
     public QueryStreams getStreams() {
         if (streams == null || !isCurrent(streams)) {
-            streams = QueryStreams.find(catalog.getSnapshot(), entry, this::getMatcher);
+            streams = QueryStreams.find(catalog.getSnapshot(), entry);
         }
         return streams;
     }

@@ -82,7 +82,7 @@ final class TableReaders {
             List<StreamMatcher> matchers = IntStream.range(0, query.scans().size())
                     .mapToObj(scan -> QueryStreams.compileMatcher(snapshot, query, scan))
                     .toList();
-            QueryStreams streams = QueryStreams.find(snapshot, query, matchers::get);
+            QueryStreams streams = QueryStreams.find(snapshot, query);
             for (int scan = 0; scan < matchers.size(); scan++) {
                 if (query.plan().scans().get(scan).table().equals(table)) {
                     StreamMatcher matcher = matchers.get(scan);

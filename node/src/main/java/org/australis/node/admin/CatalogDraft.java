@@ -59,10 +59,11 @@ final class CatalogDraft implements SqlCatalog {
     <T> void putEntry(CatalogKind<T> kind, String name, T value) {
         Transaction change = Transaction.create();
         change.put(kind, name, value);
+        CatalogState nextState = Objects.requireNonNull(state.apply(change));
         if (state.getEntryVersion(kind, name) == 0) {
-            CatalogLimits.checkNewEntry(Objects.requireNonNull(state.apply(change)), kind, name);
+            CatalogLimits.checkNewEntry(nextState, kind, name);
         }
-        applyChange(kind, name, change);
+        recordChange(kind, name, change, nextState);
     }
 
     /** Puts an existing {@code version} in {@code nextState}. */
@@ -148,7 +149,11 @@ final class CatalogDraft implements SqlCatalog {
     }
 
     private void applyChange(CatalogKind<?> kind, String name, Transaction change) {
-        state = Objects.requireNonNull(state.apply(change));
+        recordChange(kind, name, change, Objects.requireNonNull(state.apply(change)));
+    }
+
+    private void recordChange(CatalogKind<?> kind, String name, Transaction change, CatalogState nextState) {
+        state = nextState;
         transaction.requireUnchanged(baseState, kind, name);
         transaction.puts().remove(kind.toKey(name));
         transaction.puts().putAll(change.puts());

@@ -15,20 +15,22 @@ final class CatalogLimits {
     /** Decoded entries take about twice the size of their JSON. */
     private static final long MAX_JSON_BYTES = Runtime.getRuntime().maxMemory() / 10;
 
+    /** One node may have a replica of every query. */
+    private static final int MAX_QUERY_COUNT = Math.clamp(Math.round(Runtime.getRuntime().maxMemory() / (double) (512 << 20)), 1, 4) * 5_000;
+
     private record CountLimit(int maxCount, String subject) {}
 
     private static final Map<CatalogKind<?>, CountLimit> COUNT_LIMITS = Map.of(
-            QueryEntry.KIND,
-                    new CountLimit(5_000, "queries, including replaced versions and those dropped without PURGE"),
+            QueryEntry.KIND, new CountLimit(MAX_QUERY_COUNT, "queries, including those dropped without PURGE"),
             TableEntry.KIND, new CountLimit(2_000, "tables"),
-            ViewEntry.KIND, new CountLimit(2_000, "views"));
+            ViewEntry.KIND, new CountLimit(MAX_QUERY_COUNT, "views"));
 
     private CatalogLimits() {}
 
     /** Throws LIMIT_EXCEEDED if {@code state}, which has the new entry {@code name}, exceeds a limit. */
     static void checkNewEntry(CatalogState state, CatalogKind<?> kind, String name) {
         CountLimit limit = COUNT_LIMITS.get(kind);
-        if (limit != null && state.list(kind).size() > limit.maxCount()) {
+        if (limit != null && state.exceedsCount(kind, counted -> !isReplacedVersion(kind, counted), limit.maxCount())) {
             throw createError(name, "a cluster has at most " + limit.maxCount() + " " + limit.subject());
         }
         if (state.getSizeBytes() > MAX_COMPRESSED_BYTES) {
@@ -40,6 +42,10 @@ final class CatalogLimits {
                     name,
                     "the catalog would exceed " + MAX_JSON_BYTES + " bytes uncompressed, a tenth of the node's heap");
         }
+    }
+
+    private static boolean isReplacedVersion(CatalogKind<?> kind, String name) {
+        return kind.equals(QueryEntry.KIND) && !QueryEntry.resolveQueryName(name).equals(name);
     }
 
     private static AustralisException createError(String name, String cause) {
