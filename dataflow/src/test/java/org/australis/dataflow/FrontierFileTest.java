@@ -1,5 +1,6 @@
 package org.australis.dataflow;
 
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -41,6 +42,26 @@ class FrontierFileTest {
             assertThat(frontiers).hasSizeGreaterThanOrEqualTo(FRAGMENT_COUNT);
             assertThat(frontiers).extracting(DeliveredFrontier::time).isSubsetOf(time, time + 1);
         }
+    }
+
+    @Test
+    void updatedTimesAreReadAsIfAllContentWereWritten() {
+        FrontierFile file = openFile();
+        Content content = createContent(1, FRAGMENT_COUNT, REPLICAS);
+        writeContent(file, content);
+        Map<FragmentId, DeliveredFrontier> expected = new LinkedHashMap<>(content.frontiers());
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 20; round++) {
+            Map<FragmentId, DeliveredFrontier> changes = new LinkedHashMap<>(expected);
+            changes.keySet().removeIf(_ -> random.nextInt(8) > 0);
+            changes.replaceAll((_, frontier) -> new DeliveredFrontier(random.nextLong(), frontier.isComplete(), REPLICAS));
+            CompletableFuture<Boolean> synced = new CompletableFuture<>();
+            file.updateTimes(changes, () -> synced.complete(true));
+            world.await(synced, SECOND);
+            expected.putAll(changes);
+        }
+        process.crash();
+        assertThat(openFile().readContent()).isEqualTo(new Content(expected, content.listsAllReplicas()));
     }
 
     @Test
