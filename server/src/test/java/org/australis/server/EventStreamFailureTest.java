@@ -1,5 +1,10 @@
 package org.australis.server;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ExecutorService;
+import java.util.Collections;
+import java.util.concurrent.Callable;
 import java.util.ArrayList;
 import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -76,8 +81,12 @@ class EventStreamFailureTest {
     @Test
     void nodeServesMoreEventStreamsThanOtherConnections() throws Exception {
         List<Stream<String>> streams = new ArrayList<>();
-        while (streams.size() < 1_100) {
-            streams.add(openEventStream());
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            while (streams.size() < 1_100) {
+                for (Future<Stream<String>> stream : threads.invokeAll(Collections.<Callable<Stream<String>>>nCopies(100, this::openEventStream))) {
+                    streams.add(stream.get());
+                }
+            }
         }
         StreamWriter writer = cluster.getClient().openSource("t").openStream("s");
         writer.appendRow(Instant.parse("2027-01-01T00:00:00Z"), 4711L);

@@ -1,5 +1,6 @@
 package org.australis.simulation;
 
+import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.workload.QuerySpec;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,7 @@ class ManyQueriesTest {
             long lastRowTime = reader.getStableRows().getLast().time();
             assertThat(simulation.getEventTime() - lastRowTime).isLessThan(SECOND * 3 / 4);
         }
-        assertThat(reader.getTentativeEvents()).isEmpty();
+        assertThat(hasLackedInput(reader)).isFalse();
         reader.assertExactRows(simulation, FILLER_TEMPLATES.getFirst());
     }
 
@@ -67,11 +68,11 @@ class ManyQueriesTest {
         long previousStepCount = countSteps();
         simulation.runFor(2 * SECOND);
         assertThat(countSteps() - previousStepCount).isLessThan(13L * FILLER_COUNT);
-        assertThat(readers).allMatch(reader -> reader.getTentativeEvents().isEmpty());
+        assertThat(readers).noneMatch(ManyQueriesTest::hasLackedInput);
         splitRegion();
 
         assertExactAndCurrent(readers.subList(0, 4));
-        assertThat(readers).allMatch(reader -> !reader.getTentativeEvents().isEmpty() && !reader.listStates().contains(FeedState.STALLED));
+        assertThat(readers).allMatch(reader -> hasLackedInput(reader) && !reader.listStates().contains(FeedState.STALLED));
         simulation.verify();
     }
 
@@ -99,6 +100,11 @@ class ManyQueriesTest {
         for (int index = 0; index < readers.size(); index++) {
             readers.get(index).assertExactRows(simulation, getTemplate(index));
         }
+    }
+
+    /** Live output is also tentative while its subscriber reads the earlier record. */
+    private static boolean hasLackedInput(RecordReader reader) {
+        return reader.getTentativeEvents().stream().flatMap(event -> event.missing().stream()).anyMatch(input -> input.cause() != MissingInput.Cause.BACKLOG);
     }
 
     private long countSteps() {

@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import java.util.LinkedHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import org.australis.core.io.Clock;

@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -105,6 +106,16 @@ public final class HeadFixture implements StageOutput {
         @Override
         public long estimateAddedBytes(long baseVersion) {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public <T> List<T> list(CatalogKind<T> kind, String namePrefix) {
+            return List.of();
+        }
+
+        @Override
+        public <T, R> R deriveValue(CatalogKind<T> kind, String name, Object key, Function<T, R> function) {
+            return function.apply(get(kind, name));
         }
 
         @Override

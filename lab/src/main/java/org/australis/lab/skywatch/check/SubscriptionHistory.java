@@ -1,5 +1,6 @@
 package org.australis.lab.skywatch.check;
 
+import org.australis.client.subscriber.QueryDroppedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,5 +1,7 @@
 package org.australis.lab.skywatch.reference;
 
+import java.util.function.Function;
+import org.australis.core.time.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

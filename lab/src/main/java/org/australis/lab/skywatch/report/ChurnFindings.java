@@ -1,5 +1,23 @@
 package org.australis.lab.skywatch.report;
 
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import org.australis.core.batch.Batch;
+import java.util.HashSet;
+import org.australis.core.time.Span;
+import org.australis.lab.skywatch.check.Outage;
+import org.australis.lab.skywatch.reference.ReferenceResults;
+import org.australis.core.batch.RowHash;
+import java.util.Map;
+import org.australis.lab.skywatch.workload.SkyWatchQuery;
+import org.australis.core.time.Timestamps;
+import java.util.List;
+import org.australis.lab.skywatch.run.ChurnRecord;
+import org.australis.core.AustralisException;
+import org.australis.lab.skywatch.reference.SkyWatchInput;
+import org.jspecify.annotations.Nullable;
+import org.australis.lab.skywatch.reference.InputView;
+import java.util.Set;
 /**
  * The verdict on the further queries of a run, and on the statements that created and dropped them.
  *

@@ -1,5 +1,29 @@
 package org.australis.lab.skywatch.run;
 
+import java.util.concurrent.Future;
+import java.util.ArrayList;
+import java.util.concurrent.Executors;
+import org.australis.core.batch.Batch;
+import java.time.Duration;
+import org.australis.core.batch.RowHash;
+import java.util.SplittableRandom;
+import org.australis.client.AustralisClient;
+import org.australis.lab.skywatch.check.ProtocolChecker;
+import org.australis.lab.skywatch.check.SubscriptionHistory;
+import java.util.List;
+import org.australis.runtime.ClusterDirectory;
+import org.australis.core.AustralisException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.ScheduledExecutorService;
+import org.australis.lab.cluster.LocalClusterOptions;
+import java.util.regex.Pattern;
+import org.australis.lab.skywatch.workload.SkyWatchQuery;
+import org.australis.lab.skywatch.workload.SkyWatchWorkload;
+import org.australis.core.time.Timestamps;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 /** Creates or drops one further query per interval, on a thread of its own, and subscribes to each for its whole life. */
 final class QueryChurn implements AutoCloseable {
     /** A change drops a query with the probability of their number divided by this. So about half as many run, for varying times. */
