@@ -1,8 +1,8 @@
 package org.australis.catalog;
 
-import java.util.function.Function;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable version of the catalog. Decoded values are cached, and keep their identity while they are unchanged. */

@@ -1,19 +1,19 @@
 package org.australis.catalog;
 
-import java.util.function.ToLongFunction;
-import java.util.Set;
-import java.util.HashSet;
 import java.util.ArrayList;
-import java.util.function.Function;
-import java.util.Iterator;
-import java.util.function.Predicate;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.wire.WireReader;
@@ -86,7 +86,10 @@ public final class CatalogState implements CatalogSnapshot {
     public boolean exceedsCount(CatalogKind<?> kind, Predicate<String> filter, int maxCount) {
         int nameIndex = kind.toKey("").length();
         return entriesByKey.size() > maxCount
-                && selectEntries(entriesByKey, kind).keySet().stream().filter(key -> filter.test(key.substring(nameIndex))).count() > maxCount;
+                && selectEntries(entriesByKey, kind).keySet().stream()
+                                .filter(key -> filter.test(key.substring(nameIndex)))
+                                .count()
+                        > maxCount;
     }
 
     /** Returns the keys of the entries that were added, changed or deleted between {@code previous} and this state. */
@@ -196,12 +199,19 @@ public final class CatalogState implements CatalogSnapshot {
     }
 
     /** Returns the sum of {@code measure} in {@code next}, if that in this state is the known {@code total}. */
-    private long adjustTotal(long total, CatalogState next, Set<String> changedKeys, ToLongFunction<CatalogEntry> measure) {
-        return total == UNKNOWN_TOTAL ? total : total + next.sumEntries(changedKeys, measure) - sumEntries(changedKeys, measure);
+    private long adjustTotal(
+            long total, CatalogState next, Set<String> changedKeys, ToLongFunction<CatalogEntry> measure) {
+        return total == UNKNOWN_TOTAL
+                ? total
+                : total + next.sumEntries(changedKeys, measure) - sumEntries(changedKeys, measure);
     }
 
     private long sumEntries(Set<String> keys, ToLongFunction<CatalogEntry> measure) {
-        return keys.stream().map(entriesByKey::get).filter(Objects::nonNull).mapToLong(measure).sum();
+        return keys.stream()
+                .map(entriesByKey::get)
+                .filter(Objects::nonNull)
+                .mapToLong(measure)
+                .sum();
     }
 
     /**
@@ -244,7 +254,9 @@ public final class CatalogState implements CatalogSnapshot {
     /** Returns the size of the keys and the encoded values. */
     public long getSizeBytes() {
         if (sizeBytes == UNKNOWN_TOTAL) {
-            sizeBytes = entriesByKey.values().stream().mapToLong(CatalogEntry::getSizeBytes).sum();
+            sizeBytes = entriesByKey.values().stream()
+                    .mapToLong(CatalogEntry::getSizeBytes)
+                    .sum();
         }
         return sizeBytes;
     }
@@ -252,7 +264,9 @@ public final class CatalogState implements CatalogSnapshot {
     /** Returns the size of the inflated values, to which their heap size is roughly proportional. */
     public long computeJsonBytes() {
         if (jsonBytes == UNKNOWN_TOTAL) {
-            jsonBytes = entriesByKey.values().stream().mapToLong(CatalogEntry::computeJsonBytes).sum();
+            jsonBytes = entriesByKey.values().stream()
+                    .mapToLong(CatalogEntry::computeJsonBytes)
+                    .sum();
         }
         return jsonBytes;
     }

@@ -1,8 +1,8 @@
 package org.australis.catalog;
 
-import java.util.function.Function;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Has the entries of {@code partialKind} from {@code retained}, and all others from {@code shared}. */

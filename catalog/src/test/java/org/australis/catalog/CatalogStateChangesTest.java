@@ -1,11 +1,13 @@
 package org.australis.catalog;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class CatalogStateChangesTest {
     private static final CatalogKind<String> KIND = new CatalogKind<>("text", String.class);
 
@@ -32,9 +34,13 @@ class CatalogStateChangesTest {
             assertThat(next.listChangedKeys(state)).containsExactlyElementsOf(expectedKeys);
             assertThat(next.getSizeBytes()).isEqualTo(copy.getSizeBytes());
             assertThat(next.computeJsonBytes()).isEqualTo(copy.computeJsonBytes());
-            assertThat(next.list(KIND, "n1")).isEqualTo(next.list(KIND).stream().filter(value -> value.startsWith("n1")).toList());
+            assertThat(next.list(KIND, "n1"))
+                    .isEqualTo(next.list(KIND).stream()
+                            .filter(value -> value.startsWith("n1"))
+                            .toList());
             if (next.find(KIND, "n7") != null) {
-                assertThat(next.deriveValue(KIND, "n7", "length", String::length)).isEqualTo(next.get(KIND, "n7").length());
+                assertThat(next.deriveValue(KIND, "n7", "length", String::length))
+                        .isEqualTo(next.get(KIND, "n7").length());
             }
             state = next;
         }

@@ -1,20 +1,19 @@
 package org.australis.dataflow;
 
-import java.util.TreeSet;
-import org.australis.catalog.metadata.ReleasedNameEntry;
-import org.australis.catalog.metadata.ViewEntry;
-import java.util.HashSet;
-import org.australis.catalog.metadata.TrimLimitEntry;
-import org.australis.catalog.CatalogState;
-import java.util.stream.Stream;
-import org.australis.catalog.metadata.QueryIdentityEntry;
-import org.australis.catalog.metadata.PlanCheckEntry;
-import java.util.Set;
 import java.util.List;
-import java.util.stream.Collectors;
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.SchemaEntry;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.australis.catalog.CatalogKind;
+import org.australis.catalog.CatalogState;
+import org.australis.catalog.metadata.PlanCheckEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.ReleasedNameEntry;
+import org.australis.catalog.metadata.SchemaEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.catalog.metadata.ViewEntry;
+
 /**
  * The queries that a change of the catalog can affect.
  *
@@ -25,7 +24,12 @@ import org.australis.catalog.CatalogKind;
 record CatalogChange(boolean isGlobal, List<QueryEntry> previousEntries, List<QueryEntry> entries) {
     /** No replica reads these. A change of any other kind than these and queries is global. */
     private static final List<String> UNREAD_KEY_PREFIXES = Stream.<CatalogKind<?>>of(
-                    PlanCheckEntry.KIND, QueryIdentityEntry.KIND, ReleasedNameEntry.KIND, SchemaEntry.KIND, TrimLimitEntry.KIND, ViewEntry.KIND)
+                    PlanCheckEntry.KIND,
+                    QueryIdentityEntry.KIND,
+                    ReleasedNameEntry.KIND,
+                    SchemaEntry.KIND,
+                    TrimLimitEntry.KIND,
+                    ViewEntry.KIND)
             .map(kind -> kind.toKey(""))
             .toList();
 
@@ -46,6 +50,8 @@ record CatalogChange(boolean isGlobal, List<QueryEntry> previousEntries, List<Qu
     }
 
     private static List<QueryEntry> listEntries(CatalogState state, Set<String> queryNames) {
-        return queryNames.stream().flatMap(name -> QueryEntry.listEntries(state, name).stream()).toList();
+        return queryNames.stream()
+                .flatMap(name -> QueryEntry.listEntries(state, name).stream())
+                .toList();
     }
 }

@@ -124,7 +124,8 @@ final class CheckpointWriter {
     /** Postpones regular checkpoints until about {@code periodNanos} after the last one, on the clock or in event time. */
     void setMinPeriod(long periodNanos) {
         // Replicas that were created together would otherwise stay in phase.
-        minPeriodNanos = periodNanos - periodNanos / 512 * Math.floorMod(store.getFragmentId().hashCode() * 157, 256);
+        minPeriodNanos = periodNanos
+                - periodNanos / 512 * Math.floorMod(store.getFragmentId().hashCode() * 157, 256);
     }
 
     private boolean isDue(long stableFrontier) {
@@ -150,8 +151,8 @@ final class CheckpointWriter {
         }
         boolean hasExpiredOutput = Math.min(savedCursor, findNeededFrom(0, savedCursor))
                 > store.getOutputs().getFirst().getRetainedFrom();
-        nextExpiryCheckNanos =
-                endpoint.monotonicNanos() + (hasExpiredOutput ? Math.max(PERIOD_NANOS, minPeriodNanos) : EXPIRY_CHECK_PERIOD_NANOS);
+        nextExpiryCheckNanos = endpoint.monotonicNanos()
+                + (hasExpiredOutput ? Math.max(PERIOD_NANOS, minPeriodNanos) : EXPIRY_CHECK_PERIOD_NANOS);
         return hasExpiredOutput;
     }
 

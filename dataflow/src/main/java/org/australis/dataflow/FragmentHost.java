@@ -1,29 +1,26 @@
 package org.australis.dataflow;
 
-import java.util.stream.Stream;
-import java.util.Collection;
-import java.util.ArrayList;
-import org.australis.catalog.CatalogState;
-import java.util.NavigableMap;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.australis.catalog.CatalogSnapshot;
+import java.util.stream.Stream;
+import org.australis.catalog.CatalogState;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.MeasuredLoad;
-import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
@@ -37,7 +34,6 @@ import org.australis.dataflow.input.InputStatistics;
 import org.australis.dataflow.input.member.InputServer;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.dataflow.replay.ReplayService;
-import org.australis.dataflow.stage.StageRun;
 import org.australis.dataflow.step.ScanErrors;
 import org.australis.dataflow.step.StepResources;
 import org.australis.dataflow.step.WorkMeter;
@@ -271,14 +267,20 @@ public final class FragmentHost {
 
     private void applyChange(CatalogChange change, CatalogState snapshot) {
         List<FragmentId> previousIds = change.isGlobal()
-                ? Stream.concat(replicas.keySet().stream(), assignedFragments.stream()).distinct().toList()
+                ? Stream.concat(replicas.keySet().stream(), assignedFragments.stream())
+                        .distinct()
+                        .toList()
                 : listLocalFragments(change.previousEntries());
-        Set<Long> deletedIds = new HashSet<>(change.isGlobal() ? queries.keySet() : change.previousEntries().stream().map(QueryEntry::id).toList());
+        Set<Long> deletedIds = new HashSet<>(
+                change.isGlobal()
+                        ? queries.keySet()
+                        : change.previousEntries().stream().map(QueryEntry::id).toList());
         change.entries().forEach(entry -> deletedIds.remove(entry.id()));
         List<FragmentId> ids = listLocalFragments(change.entries());
         previousIds.forEach(assignedFragments::remove);
         assignedFragments.addAll(ids);
-        List<DeployedQuery> changedQueries = change.entries().stream().map(this::updateQuery).toList();
+        List<DeployedQuery> changedQueries =
+                change.entries().stream().map(this::updateQuery).toList();
         if (queries.keySet().removeAll(deletedIds)) {
             consumerCheckpoints.retainQueries(queries.keySet());
         }
@@ -313,8 +315,11 @@ public final class FragmentHost {
     private List<FragmentId> listLocalFragments(List<QueryEntry> entries) {
         List<FragmentId> ids = new ArrayList<>();
         for (QueryEntry entry : entries) {
-            for (int stage = entry.findFirstHostedStage(); stage < entry.stages().size(); stage++) {
-                List<List<String>> replicasByPartition = entry.stages().get(stage).replicasByPartition();
+            for (int stage = entry.findFirstHostedStage();
+                    stage < entry.stages().size();
+                    stage++) {
+                List<List<String>> replicasByPartition =
+                        entry.stages().get(stage).replicasByPartition();
                 for (int partition = 0; partition < replicasByPartition.size(); partition++) {
                     if (replicasByPartition.get(partition).contains(endpoint.name())) {
                         ids.add(new FragmentId(entry.id(), stage, partition));
@@ -394,7 +399,8 @@ public final class FragmentHost {
     private void startPolling() {
         if (!isPolling) {
             isPolling = true;
-            nextRestartNanos = endpoint.monotonicNanos() + 4 * endpoint.timeouts().retryIntervalNanos();
+            nextRestartNanos =
+                    endpoint.monotonicNanos() + 4 * endpoint.timeouts().retryIntervalNanos();
             Scheduler scheduler = endpoint.scheduler();
             scheduler.scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos() / 2, this::poll);
             scheduler.scheduleRepeatedly(2 * endpoint.timeouts().heartbeatIntervalNanos(), this::enforceDueQuotas);

@@ -1,7 +1,7 @@
 package org.australis.dataflow;
 
-import java.util.HashMap;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -133,7 +133,8 @@ final class FrontierCommitter {
         nextCommitNanos = environment.clock().monotonicNanos()
                 + environment.timeouts().heartbeatIntervalNanos() / MAX_COMMITS_PER_HEARTBEAT;
         boolean isFullWrite = needsFullWrite;
-        Map<FragmentId, DeliveredFrontier> committedFrontiers = isFullWrite ? new LinkedHashMap<>(frontiers) : changedFrontiers;
+        Map<FragmentId, DeliveredFrontier> committedFrontiers =
+                isFullWrite ? new LinkedHashMap<>(frontiers) : changedFrontiers;
         changedFrontiers = new LinkedHashMap<>();
         needsFullWrite = false;
         try {
@@ -162,6 +163,8 @@ final class FrontierCommitter {
         if (isOutdated) {
             requestCommit();
         }
-        committedFrontiers.keySet().forEach(id -> commitListeners.getOrDefault(id, () -> {}).run());
+        committedFrontiers
+                .keySet()
+                .forEach(id -> commitListeners.getOrDefault(id, () -> {}).run());
     }
 }

@@ -1,16 +1,16 @@
 package org.australis.dataflow;
 
-import java.util.BitSet;
-import java.nio.ByteBuffer;
-import java.util.Objects;
-import java.util.HashMap;
-import java.nio.ByteOrder;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.australis.core.AustralisException;
 import org.australis.core.io.BootRegisters;
 import org.australis.core.io.Storage;
@@ -116,7 +116,9 @@ final class FrontierFile {
         for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
             Page page = pages.get(pageIndex);
             for (int index = 0; index < page.fragments().size(); index++) {
-                locations.put(page.fragments().get(index), new Location(pageIndex, page.timeOffsets().get(index)));
+                locations.put(
+                        page.fragments().get(index),
+                        new Location(pageIndex, page.timeOffsets().get(index)));
             }
         }
     }
@@ -139,7 +141,8 @@ final class FrontierFile {
         List<Page> pages = storedPages;
         // After a failed write, the pages in memory are not those of the file, which must then be replaced.
         storedPages = List.of();
-        changedPages.stream().forEach(index -> target.rewrite((index + 1L) * SECTOR_BYTES, encodeRecord(pages.get(index))));
+        changedPages.stream()
+                .forEach(index -> target.rewrite((index + 1L) * SECTOR_BYTES, encodeRecord(pages.get(index))));
         storedPages = pages;
         target.syncWithoutMarker(createSyncListener(callback));
     }

@@ -1,13 +1,12 @@
 package org.australis.dataflow;
 
-import org.australis.catalog.metadata.TableEntry;
-import java.util.Objects;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +14,7 @@ import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryStreams;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
@@ -72,7 +72,8 @@ final class IngestFloors {
     }
 
     /** Returns the lists of streams that it has used. */
-    private Set<List<TableEntry.Stream>> setFloors(Collection<DeployedQuery> changedQueries, Map<Long, DeployedQuery> queries) {
+    private Set<List<TableEntry.Stream>> setFloors(
+            Collection<DeployedQuery> changedQueries, Map<Long, DeployedQuery> queries) {
         Set<List<TableEntry.Stream>> usedStreams = Collections.newSetFromMap(new IdentityHashMap<>());
         for (PartitionEntry partition : catalog.getSnapshot().list(PartitionEntry.KIND)) {
             PartitionView view = partitions.findStoredPartition(partition.id());
@@ -120,7 +121,8 @@ final class IngestFloors {
                 // The catalog lists a new stream before the log has it.
                 QueryStreams.Scan streams = query.getStreams().scans().get(scan);
                 usedStreams.add(streams.streams());
-                long streamStart = startsByStreams.computeIfAbsent(streams.streams(), _ -> new HashMap<>())
+                long streamStart = startsByStreams
+                        .computeIfAbsent(streams.streams(), _ -> new HashMap<>())
                         .computeIfAbsent(partition.region(), streams::findStart);
                 QueryPlan.StageInput step = new QueryPlan.StageInput(true, scan);
                 int stage = query.findConsumerStage(step);

@@ -1,6 +1,7 @@
 package org.australis.dataflow;
 
 import org.australis.core.time.Timestamps;
+
 /**
  * How often a replica works. A step or a checkpoint has a fixed cost, so a node with many replicas makes them less often and larger.
  * That changes no row. See journal/many-queries.md.
@@ -30,7 +31,9 @@ record ReplicaPace(boolean isObserved, int observedCount, int replicaCount) {
      */
     long computeInputIntervalNanos(long deadlineNanos) {
         long intervalNanos = isObserved
-                ? Math.min(deadlineNanos / 5, MIN_INPUT_INTERVAL_NANOS * Math.min(2, (observedCount - 1) / MAX_UNPACED_COUNT))
+                ? Math.min(
+                        deadlineNanos / 5,
+                        MIN_INPUT_INTERVAL_NANOS * Math.min(2, (observedCount - 1) / MAX_UNPACED_COUNT))
                 : Math.min(deadlineNanos / 20 * 9, MAX_INPUT_INTERVAL_NANOS);
         return intervalNanos < MIN_INPUT_INTERVAL_NANOS ? 0 : intervalNanos;
     }
@@ -38,6 +41,7 @@ record ReplicaPace(boolean isObserved, int observedCount, int replicaCount) {
     /** Returns the least time between two checkpoints. Without new input rows, a checkpoint only lets the ingest log be trimmed. */
     long computeCheckpointPeriodNanos(boolean hasNewRows) {
         return Math.min(
-                MAX_CHECKPOINT_PERIOD_NANOS, replicaCount * (hasNewRows ? NANOS_PER_CHECKPOINT : NANOS_PER_IDLE_CHECKPOINT));
+                MAX_CHECKPOINT_PERIOD_NANOS,
+                replicaCount * (hasNewRows ? NANOS_PER_CHECKPOINT : NANOS_PER_IDLE_CHECKPOINT));
     }
 }

@@ -1,12 +1,12 @@
 package org.australis.dataflow;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import org.australis.dataflow.stage.StageRun;
-import org.australis.core.io.Timeouts;
-import org.australis.core.AustralisException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Timeouts;
+import org.australis.dataflow.stage.StageRun;
 
 /**
  * Polls the replicas of a node, and sets their {@link ReplicaPace}. Beyond {@link ReplicaPace#MAX_UNPACED_COUNT} replicas, the
@@ -101,7 +101,8 @@ final class ReplicaPoller {
     private boolean isIdle(StageReplica replica, long nowNanos) {
         StageRun run = replica.findRun();
         return run == null
-                || (replica.getOutput().isStalled() && run.findInputOriginNanos() < nowNanos - timeouts.sessionTimeoutNanos());
+                || (replica.getOutput().isStalled()
+                        && run.findInputOriginNanos() < nowNanos - timeouts.sessionTimeoutNanos());
     }
 
     private static void pollReplica(StageReplica replica, ReplicaPace pace, long nowNanos) {

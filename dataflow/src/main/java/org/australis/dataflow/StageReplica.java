@@ -67,8 +67,7 @@ final class StageReplica implements MemoryGuard.Replica {
         boolean isStopped = query.getEntry().dropped() || services.failures().findFailure(query, id) != null;
         StableState stableState = isStopped ? loader.loadFrontier(checkpoint) : loader.loadState(checkpoint);
         output = new ReplicaOutput(endpoint, services.frontiers(), query, recovered);
-        checkpoints =
-                new CheckpointWriter(services, store, query, id.toStep(), stableState.getOutputFrontier());
+        checkpoints = new CheckpointWriter(services, store, query, id.toStep(), stableState.getOutputFrontier());
         if (checkpoint != null || query.hasEarlierReplicas(id.stage())) {
             checkpoints.waitForUnknownLeases();
         }
@@ -112,7 +111,8 @@ final class StageReplica implements MemoryGuard.Replica {
         pace = newPace;
         StageRun run = findRun();
         if (run != null && query.getEntry().stages().size() == 1) {
-            run.setInputInterval(pace.computeInputIntervalNanos(query.getEntry().stages().getFirst().deadlineNanos()));
+            run.setInputInterval(pace.computeInputIntervalNanos(
+                    query.getEntry().stages().getFirst().deadlineNanos()));
         }
     }
 

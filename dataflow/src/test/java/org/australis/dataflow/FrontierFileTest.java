@@ -1,6 +1,5 @@
 package org.australis.dataflow;
 
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -9,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Environment;
 import org.australis.core.storage.RestoreMarkers;
@@ -54,7 +54,8 @@ class FrontierFileTest {
         for (int round = 0; round < 20; round++) {
             Map<FragmentId, DeliveredFrontier> changes = new LinkedHashMap<>(expected);
             changes.keySet().removeIf(_ -> random.nextInt(8) > 0);
-            changes.replaceAll((_, frontier) -> new DeliveredFrontier(random.nextLong(), frontier.isComplete(), REPLICAS));
+            changes.replaceAll(
+                    (_, frontier) -> new DeliveredFrontier(random.nextLong(), frontier.isComplete(), REPLICAS));
             CompletableFuture<Boolean> synced = new CompletableFuture<>();
             file.updateTimes(changes, () -> synced.complete(true));
             world.await(synced, SECOND);

@@ -1,11 +1,12 @@
 package org.australis.dataflow;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaPaceTest {
     @ParameterizedTest
@@ -18,8 +19,10 @@ class ReplicaPaceTest {
         "false, 1, 400, 0",
         "false, 1, 60000, 2000"
     })
-    void inputIntervalFollowsTheCountAndTheDeadline(boolean isObserved, int observedCount, long deadlineMillis, long expectedMillis) {
-        assertThat(new ReplicaPace(isObserved, observedCount, 10_000).computeInputIntervalNanos(deadlineMillis * MILLISECOND))
+    void inputIntervalFollowsTheCountAndTheDeadline(
+            boolean isObserved, int observedCount, long deadlineMillis, long expectedMillis) {
+        assertThat(new ReplicaPace(isObserved, observedCount, 10_000)
+                        .computeInputIntervalNanos(deadlineMillis * MILLISECOND))
                 .isEqualTo(expectedMillis * MILLISECOND);
     }
 

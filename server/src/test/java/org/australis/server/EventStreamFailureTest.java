@@ -1,12 +1,5 @@
 package org.australis.server;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ExecutorService;
-import java.util.Collections;
-import java.util.concurrent.Callable;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -16,6 +9,13 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.australis.client.StreamWriter;
 import org.australis.core.time.Timestamps;
@@ -83,7 +83,8 @@ class EventStreamFailureTest {
         List<Stream<String>> streams = new ArrayList<>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             while (streams.size() < 1_100) {
-                for (Future<Stream<String>> stream : threads.invokeAll(Collections.<Callable<Stream<String>>>nCopies(100, this::openEventStream))) {
+                for (Future<Stream<String>> stream :
+                        threads.invokeAll(Collections.<Callable<Stream<String>>>nCopies(100, this::openEventStream))) {
                     streams.add(stream.get());
                 }
             }
@@ -91,7 +92,10 @@ class EventStreamFailureTest {
         StreamWriter writer = cluster.getClient().openSource("t").openStream("s");
         writer.appendRow(Instant.parse("2027-01-01T00:00:00Z"), 4711L);
         writer.closeStream().join();
-        assertThat(streams).allSatisfy(lines -> assertThat(lines.filter(line -> line.contains("\"stable\"") && line.contains("\"id\":4711"))).hasSize(1));
+        assertThat(streams)
+                .allSatisfy(lines -> assertThat(
+                                lines.filter(line -> line.contains("\"stable\"") && line.contains("\"id\":4711")))
+                        .hasSize(1));
     }
 
     private Stream<String> openEventStream() throws Exception {

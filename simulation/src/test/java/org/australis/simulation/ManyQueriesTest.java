@@ -1,20 +1,21 @@
 package org.australis.simulation;
 
-import org.australis.protocol.feed.MissingInput;
-import org.australis.simulation.workload.QuerySpec;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.australis.transport.Endpoint;
-import java.util.stream.Collectors;
-import java.util.List;
-import org.australis.dataflow.step.WorkMeter;
-import java.util.stream.IntStream;
-import org.australis.protocol.feed.FeedState;
-import org.australis.simulation.workload.QueryTemplate;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.australis.simulation.workload.Topology;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.australis.dataflow.step.WorkMeter;
+import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Topology;
+import org.australis.transport.Endpoint;
+import org.junit.jupiter.api.Test;
 
 /** Nodes with so many replicas that they pace them. */
 class ManyQueriesTest {
@@ -25,7 +26,9 @@ class ManyQueriesTest {
     private final Simulation simulation = new Simulation(
             1,
             new Topology(3, 1, 1),
-            Stream.of(QueryTemplate.ALL_EVENTS, QueryTemplate.HOP, QueryTemplate.ANTI_JOIN).map(template -> QuerySpec.of(template, REGIONS)).toList());
+            Stream.of(QueryTemplate.ALL_EVENTS, QueryTemplate.HOP, QueryTemplate.ANTI_JOIN)
+                    .map(template -> QuerySpec.of(template, REGIONS))
+                    .toList());
 
     @Test
     void unobservedQueriesStepOncePerSecondAndServeANewSubscriberAtOnce() {
@@ -72,20 +75,31 @@ class ManyQueriesTest {
         splitRegion();
 
         assertExactAndCurrent(readers.subList(0, 4));
-        assertThat(readers).allMatch(reader -> hasLackedInput(reader) && !reader.listStates().contains(FeedState.STALLED));
+        assertThat(readers)
+                .allMatch(
+                        reader -> hasLackedInput(reader) && !reader.listStates().contains(FeedState.STALLED));
         simulation.verify();
     }
 
     private void createFillers() {
-        simulation.getCluster().executeSql(IntStream.range(0, FILLER_COUNT)
-                .mapToObj(index -> new QuerySpec("filler" + index, getTemplate(index), 3 * SECOND, List.of(REGIONS, "start = 'earliest'")).formatStatement())
-                .collect(Collectors.joining(";")));
+        simulation
+                .getCluster()
+                .executeSql(IntStream.range(0, FILLER_COUNT)
+                        .mapToObj(index -> new QuerySpec(
+                                        "filler" + index,
+                                        getTemplate(index),
+                                        3 * SECOND,
+                                        List.of(REGIONS, "start = 'earliest'"))
+                                .formatStatement())
+                        .collect(Collectors.joining(";")));
         simulation.runFor(3 * SECOND);
     }
 
     private List<RecordReader> subscribeFillers(int count) {
         Endpoint client = simulation.getCluster().createClient("filler-reader", "r1");
-        return IntStream.range(0, count).mapToObj(index -> new RecordReader(client, "filler" + index, BEGINNING)).toList();
+        return IntStream.range(0, count)
+                .mapToObj(index -> new RecordReader(client, "filler" + index, BEGINNING))
+                .toList();
     }
 
     private void splitRegion() {
@@ -96,7 +110,9 @@ class ManyQueriesTest {
 
     private void assertExactAndCurrent(List<RecordReader> readers) {
         long time = simulation.getEventTime();
-        simulation.getWorld().runUntil(() -> readers.stream().allMatch(reader -> reader.getFrontier() > time), 15 * SECOND);
+        simulation
+                .getWorld()
+                .runUntil(() -> readers.stream().allMatch(reader -> reader.getFrontier() > time), 15 * SECOND);
         for (int index = 0; index < readers.size(); index++) {
             readers.get(index).assertExactRows(simulation, getTemplate(index));
         }
@@ -104,11 +120,15 @@ class ManyQueriesTest {
 
     /** Live output is also tentative while its subscriber reads the earlier record. */
     private static boolean hasLackedInput(RecordReader reader) {
-        return reader.getTentativeEvents().stream().flatMap(event -> event.missing().stream()).anyMatch(input -> input.cause() != MissingInput.Cause.BACKLOG);
+        return reader.getTentativeEvents().stream()
+                .flatMap(event -> event.missing().stream())
+                .anyMatch(input -> input.cause() != MissingInput.Cause.BACKLOG);
     }
 
     private long countSteps() {
-        return simulation.getCluster().getNode("r1-n1").listWorkTotals().stream().mapToLong(WorkMeter.Total::stepCount).sum();
+        return simulation.getCluster().getNode("r1-n1").listWorkTotals().stream()
+                .mapToLong(WorkMeter.Total::stepCount)
+                .sum();
     }
 
     private static QueryTemplate getTemplate(int index) {

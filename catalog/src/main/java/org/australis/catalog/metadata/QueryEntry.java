@@ -210,7 +210,10 @@ public record QueryEntry(
 
     /** Returns all versions and repairs of the query {@code queryName}, in the order of their names. */
     public static List<QueryEntry> listEntries(CatalogSnapshot snapshot, String queryName) {
-        return Stream.concat(Stream.ofNullable(snapshot.find(KIND, queryName)), snapshot.list(KIND, queryName + "@").stream()).toList();
+        return Stream.concat(
+                        Stream.ofNullable(snapshot.find(KIND, queryName)),
+                        snapshot.list(KIND, queryName + "@").stream())
+                .toList();
     }
 
     /** Returns a running repair of {@code version} that has the SQL, plan, start and placement of this entry. */

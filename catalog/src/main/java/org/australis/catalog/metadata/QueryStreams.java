@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.core.time.Timestamps;
@@ -68,7 +66,10 @@ public record QueryStreams(List<Scan> scans) {
     /** Scans with an equal {@link StreamFilter} share the result. */
     private static List<TableEntry.Stream> selectStreams(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {
         QueryPlan.Scan scan = query.plan().scans().get(scanIndex);
-        return new StreamFilter(scan.streamPredicate(), query.scans().get(scanIndex).lastMembershipVersion(), findStreamCount(snapshot, query, scanIndex))
+        return new StreamFilter(
+                        scan.streamPredicate(),
+                        query.scans().get(scanIndex).lastMembershipVersion(),
+                        findStreamCount(snapshot, query, scanIndex))
                 .selectStreams(snapshot, scan.table());
     }
 
@@ -77,7 +78,12 @@ public record QueryStreams(List<Scan> scans) {
         int streamCount = findStreamCount(snapshot, query, scanIndex);
         return streamCount == Integer.MAX_VALUE
                 ? null
-                : snapshot.get(TableEntry.KIND, query.plan().scans().get(scanIndex).table()).streams().stream()
+                : snapshot
+                        .get(
+                                TableEntry.KIND,
+                                query.plan().scans().get(scanIndex).table())
+                        .streams()
+                        .stream()
                         .limit(streamCount)
                         .map(TableEntry.Stream::name)
                         .collect(Collectors.toSet());

@@ -1,10 +1,10 @@
 package org.australis.catalog.metadata;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.Expression;
+import org.jspecify.annotations.Nullable;
 
 /** Selects, among the first {@code streamCount} streams of a table, those up to {@code lastMembershipVersion} that {@code predicate} may accept. */
 public record StreamFilter(@Nullable Expression predicate, long lastMembershipVersion, int streamCount) {
@@ -18,7 +18,8 @@ public record StreamFilter(@Nullable Expression predicate, long lastMembershipVe
             StreamMatcher matcher = StreamMatcher.compile(table.definition(), predicate);
             return table.streams().stream()
                     .limit(streamCount)
-                    .filter(stream -> stream.membershipVersion() <= lastMembershipVersion && matcher.matches(stream.name(), stream.site()))
+                    .filter(stream -> stream.membershipVersion() <= lastMembershipVersion
+                            && matcher.matches(stream.name(), stream.site()))
                     .toList();
         });
     }

@@ -1,6 +1,5 @@
 package org.australis.catalog.placement;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +12,6 @@ import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.config.ClusterConfig;
 import org.australis.engine.plan.QueryPlan;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The live connections that placed queries use. Each carries a frame per boundary however many feeds share it, and a

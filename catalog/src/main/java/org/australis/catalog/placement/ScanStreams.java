@@ -1,13 +1,12 @@
 package org.australis.catalog.placement;
 
-import org.jspecify.annotations.Nullable;
-import org.australis.catalog.metadata.StreamFilter;
-import org.australis.engine.plan.Expression;
 import java.util.List;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.StreamFilter;
 import org.australis.catalog.metadata.TableEntry;
-import org.australis.engine.StreamMatcher;
+import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.QueryPlan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The streams that a scan reads.
@@ -22,12 +21,19 @@ public record ScanStreams(List<String> regions, int readStreamCount, int totalSt
         if (table == null) {
             return new ScanStreams(List.of(), 0, 0);
         }
-        List<TableEntry.Stream> streams = new StreamFilter(scan.streamPredicate()).selectStreams(snapshot, scan.table());
+        List<TableEntry.Stream> streams =
+                new StreamFilter(scan.streamPredicate()).selectStreams(snapshot, scan.table());
         return snapshot.deriveValue(
                 TableEntry.KIND,
                 scan.table(),
                 new Key(scan.streamPredicate()),
                 _ -> new ScanStreams(
-                        streams.stream().map(TableEntry.Stream::region).distinct().sorted().toList(), streams.size(), table.streams().size()));
+                        streams.stream()
+                                .map(TableEntry.Stream::region)
+                                .distinct()
+                                .sorted()
+                                .toList(),
+                        streams.size(),
+                        table.streams().size()));
     }
 }

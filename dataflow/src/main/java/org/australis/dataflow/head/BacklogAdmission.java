@@ -1,8 +1,6 @@
 package org.australis.dataflow.head;
 
 import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Map;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.dataflow.step.LaneMemory;
@@ -36,7 +34,8 @@ final class BacklogAdmission {
     /** Returns whether the lane of {@code state} may run a step over backlog now. */
     boolean tryAdmitStep(LaneState state) {
         long now = clock.monotonicNanos();
-        while (!requestsByLane.isEmpty() && now - requestsByLane.firstEntry().getValue().timeNanos() > requestTimeoutNanos) {
+        while (!requestsByLane.isEmpty()
+                && now - requestsByLane.firstEntry().getValue().timeNanos() > requestTimeoutNanos) {
             requestsByLane.pollFirstEntry();
         }
         recordProgress(state);

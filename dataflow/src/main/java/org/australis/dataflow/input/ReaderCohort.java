@@ -1,17 +1,18 @@
 package org.australis.dataflow.input;
 
-import org.australis.core.io.Scheduler;
-import org.australis.transport.Endpoint;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.Map;
-import org.australis.core.time.TimeGrid;
-import java.util.Set;
-import org.australis.core.time.Timestamps;
-import java.util.List;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.TimeGrid;
+import org.australis.core.time.Timestamps;
+import org.australis.transport.Endpoint;
+
 /**
  * Scans of one {@link ReaderGroup} that learn of its changes together, once per interval. It listens to the group in their stead, so a
  * boundary costs nothing per scan, and their steps read the same batches.
@@ -114,7 +115,9 @@ final class ReaderCohort implements ScanReader.Listener {
         for (LiveSpan span : spans) {
             if (span.to() > stableFrontier) {
                 Integer index = lastIndexes.get(span.streams());
-                if (index != null && laterSpans.get(index).to() == span.from() && laterSpans.get(index).from() >= stableFrontier) {
+                if (index != null
+                        && laterSpans.get(index).to() == span.from()
+                        && laterSpans.get(index).from() >= stableFrontier) {
                     laterSpans.set(index, uniteSpans(laterSpans.get(index), span));
                 } else {
                     lastIndexes.put(span.streams(), laterSpans.size());
@@ -131,7 +134,11 @@ final class ReaderCohort implements ScanReader.Listener {
     }
 
     private static LiveSpan uniteSpans(LiveSpan first, LiveSpan second) {
-        return new LiveSpan(first.streams(), first.from(), Math.max(first.to(), second.to()), Math.min(first.originNanos(), second.originNanos()));
+        return new LiveSpan(
+                first.streams(),
+                first.from(),
+                Math.max(first.to(), second.to()),
+                Math.min(first.originNanos(), second.originNanos()));
     }
 
     private static void reportSpans(List<LiveSpan> spans, ScanReader.Listener listener) {

@@ -1,8 +1,9 @@
 package org.australis.dataflow.input;
 
-import org.australis.transport.Endpoint;
-import java.util.Map;
 import java.util.HashMap;
+import java.util.Map;
+import org.australis.transport.Endpoint;
+
 /** The {@link ReaderCohort}s of one group. Those of one interval have different phases, so that their steps do not come at once. */
 final class ReaderCohorts {
     private static final int PHASE_COUNT = 8;
@@ -30,7 +31,8 @@ final class ReaderCohorts {
                         endpoint,
                         group,
                         intervalNanos,
-                        Math.floorMod(intervalNanos * key.phase() / PHASE_COUNT - endpoint.monotonicNanos(), intervalNanos),
+                        Math.floorMod(
+                                intervalNanos * key.phase() / PHASE_COUNT - endpoint.monotonicNanos(), intervalNanos),
                         () -> cohortsByKey.remove(key)));
         cohort.addListener(listener);
         return cohort;

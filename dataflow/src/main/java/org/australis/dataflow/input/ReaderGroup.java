@@ -1,14 +1,14 @@
 package org.australis.dataflow.input;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.Collection;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Span;

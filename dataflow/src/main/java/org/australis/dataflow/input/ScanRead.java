@@ -11,7 +11,13 @@ import org.jspecify.annotations.Nullable;
 final class ScanRead {
     /** The arguments of a read but its limit, and the {@link BlockFilter#minVersion} of its scan. {@code isPaced} is whether a {@link ReaderCohort} reads. */
     record Request(
-            long from, BitSet streams, boolean isCommittedOnly, boolean isBacklog, int maxRowCount, boolean isPaced, long minVersion) {
+            long from,
+            BitSet streams,
+            boolean isCommittedOnly,
+            boolean isBacklog,
+            int maxRowCount,
+            boolean isPaced,
+            long minVersion) {
         Request withMinVersion(long version) {
             return new Request(from, streams, isCommittedOnly, isBacklog, maxRowCount, isPaced, version);
         }

@@ -60,7 +60,9 @@ final class StepSizer {
             return StepPlanner.findStepEnd(extents, from, Math.min(limit, cellEnd), MAX_CELL_FACTOR * maxRowCount);
         }
         double cellCount = ((double) end - (double) from) / (double) grid.width();
-        return endsAtCell && cellCount > 1 && StepPlanner.estimateRowCount(extents, from, end) >= cellCount * DENSE_CELL_ROW_COUNT
+        return endsAtCell
+                        && cellCount > 1
+                        && StepPlanner.estimateRowCount(extents, from, end) >= cellCount * DENSE_CELL_ROW_COUNT
                 ? cellEnd
                 : end;
     }

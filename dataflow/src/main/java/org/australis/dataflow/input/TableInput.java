@@ -1,6 +1,5 @@
 package org.australis.dataflow.input;
 
-import org.australis.core.io.Scheduler;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.io.Scheduler;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Expression;
@@ -131,7 +131,8 @@ final class TableInput {
 
     /** Returns the most rows of a read by a cohort. All of its scans share them, and they may take about a 64th of the heap. */
     int computePacedRowCount(int maxRowCount) {
-        return Math.clamp(endpoint.capacities().heapBytes() / 64 / StepSizer.BYTES_PER_ROW, maxRowCount, 64 * maxRowCount);
+        return Math.clamp(
+                endpoint.capacities().heapBytes() / 64 / StepSizer.BYTES_PER_ROW, maxRowCount, 64 * maxRowCount);
     }
 
     void scheduleFetches() {

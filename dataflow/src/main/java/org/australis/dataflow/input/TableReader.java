@@ -138,8 +138,14 @@ final class TableReader implements ScanReader {
             throw new IllegalArgumentException("cannot read the empty span " + new Span(from, limit));
         }
         boolean isPaced = cohort != null && !isBacklog;
-        ScanRead.Request request =
-                new ScanRead.Request(from, streams, isCommittedOnly, isBacklog, isPaced ? input.computePacedRowCount(maxRowCount) : maxRowCount, isPaced, minVersion);
+        ScanRead.Request request = new ScanRead.Request(
+                from,
+                streams,
+                isCommittedOnly,
+                isBacklog,
+                isPaced ? input.computePacedRowCount(maxRowCount) : maxRowCount,
+                isPaced,
+                minVersion);
         InputRows rows = group.findRows(request, limit);
         CompletableFuture<InputRows> result =
                 rows == null ? startRead(request, limit) : CompletableFuture.completedFuture(rows);

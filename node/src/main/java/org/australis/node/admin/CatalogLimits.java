@@ -16,7 +16,8 @@ final class CatalogLimits {
     private static final long MAX_JSON_BYTES = Runtime.getRuntime().maxMemory() / 10;
 
     /** One node may have a replica of every query. */
-    private static final int MAX_QUERY_COUNT = Math.clamp(Math.round(Runtime.getRuntime().maxMemory() / (double) (512 << 20)), 1, 4) * 5_000;
+    private static final int MAX_QUERY_COUNT =
+            Math.clamp(Math.round(Runtime.getRuntime().maxMemory() / (double) (512 << 20)), 1, 4) * 5_000;
 
     private record CountLimit(int maxCount, String subject) {}
 
@@ -45,7 +46,8 @@ final class CatalogLimits {
     }
 
     private static boolean isReplacedVersion(CatalogKind<?> kind, String name) {
-        return kind.equals(QueryEntry.KIND) && !QueryEntry.resolveQueryName(name).equals(name);
+        return kind.equals(QueryEntry.KIND)
+                && !QueryEntry.resolveQueryName(name).equals(name);
     }
 
     private static AustralisException createError(String name, String cause) {

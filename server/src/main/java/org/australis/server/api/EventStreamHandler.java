@@ -1,6 +1,5 @@
 package org.australis.server.api;
 
-import org.australis.transport.SubscriberMemory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.australis.core.wire.Json;
 import org.australis.server.http.HttpExchange;
 import org.australis.server.http.HttpResponses;
 import org.australis.server.http.SpoolingStream;
+import org.australis.transport.SubscriberMemory;
 
 /** Streams a query's events as JSON Lines or as server-sent events. A client that stops reading pauses its subscription. */
 final class EventStreamHandler {

@@ -1,6 +1,5 @@
 package org.australis.server.http;
 
-import org.australis.transport.SubscriberMemory;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -22,6 +21,7 @@ import org.australis.runtime.NettyTransports;
 import org.australis.runtime.security.TlsContext;
 import org.australis.transport.Authenticator;
 import org.australis.transport.MemoryBudget;
+import org.australis.transport.SubscriberMemory;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 listener that requires a bearer token and enforces the size limits. */
@@ -42,7 +42,8 @@ public final class HttpServer implements AutoCloseable {
     private final MemoryBudget bodyBudget;
     private final MemoryBudget memoryBudget;
     /** Between {@link #MAX_CONNECTION_COUNT} and this limit, a connection gets 503. */
-    private final ConnectionLimiter limiter = new ConnectionLimiter(2 * MAX_CONNECTION_COUNT + SubscriberMemory.MAX_SUBSCRIBER_COUNT);
+    private final ConnectionLimiter limiter =
+            new ConnectionLimiter(2 * MAX_CONNECTION_COUNT + SubscriberMemory.MAX_SUBSCRIBER_COUNT);
 
     private final @Nullable TlsContext tls;
     private final RequestAuthorizer authorizer;

@@ -1,12 +1,12 @@
 package org.australis.lab.skywatch.check;
 
-import org.australis.client.subscriber.QueryDroppedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import org.australis.client.subscriber.QueryDroppedException;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.core.AustralisException;

@@ -1,7 +1,5 @@
 package org.australis.lab.skywatch.reference;
 
-import java.util.function.Function;
-import org.australis.core.time.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.schema.Schema;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.QueryPlan;
@@ -74,10 +74,13 @@ public final class ReferenceResults {
     }
 
     private static ReferenceResults computeSpans(
-            SkyWatchInput input, Map<SkyWatchQuery, Set<InputView>> viewsByQuery, Function<SkyWatchQuery, Span> spanFinder) {
+            SkyWatchInput input,
+            Map<SkyWatchQuery, Set<InputView>> viewsByQuery,
+            Function<SkyWatchQuery, Span> spanFinder) {
         List<Execution> executions = ParallelTasks.mapInParallel(
                         List.copyOf(viewsByQuery.entrySet()),
-                        entry -> createExecutions(input, entry.getKey(), entry.getValue(), spanFinder.apply(entry.getKey())))
+                        entry -> createExecutions(
+                                input, entry.getKey(), entry.getValue(), spanFinder.apply(entry.getKey())))
                 .stream()
                 .flatMap(List::stream)
                 .toList();
@@ -89,9 +92,13 @@ public final class ReferenceResults {
                     .flatMap(tick -> generateSegments(input, tick).stream())
                     .toList();
             long boundary = input.traffic().getTickStart(endTick);
-            ParallelTasks.runInParallel(listUnfinished(executions, input.traffic().getTickStart(firstTick)), execution -> execution.processStep(segments, boundary));
+            ParallelTasks.runInParallel(
+                    listUnfinished(executions, input.traffic().getTickStart(firstTick)),
+                    execution -> execution.processStep(segments, boundary));
         }
-        ParallelTasks.runInParallel(listUnfinished(executions, input.getEndTime()), execution -> execution.processStep(List.of(), Timestamps.END));
+        ParallelTasks.runInParallel(
+                listUnfinished(executions, input.getEndTime()),
+                execution -> execution.processStep(List.of(), Timestamps.END));
         ReferenceResults references = new ReferenceResults();
         for (Execution execution : executions) {
             references.results.put(
@@ -105,19 +112,26 @@ public final class ReferenceResults {
         return executions.stream().filter(execution -> execution.end() > time).toList();
     }
 
-    private static List<Execution> createExecutions(SkyWatchInput input, SkyWatchQuery query, Set<InputView> views, Span span) {
+    private static List<Execution> createExecutions(
+            SkyWatchInput input, SkyWatchQuery query, Set<InputView> views, Span span) {
         List<Statement> statements = StatementParser.parseScript(SkyWatchWorkload.formatSchemaSql(null) + query.sql());
         Statement.CreateQuery creation = (Statement.CreateQuery) statements.getLast();
         QueryPlan plan = QueryPlanner.plan(
                 creation.select(),
                 MemoryCatalog.fromStatements(statements),
                 creation.options().plannerOptions());
-        PipelineOptions options = new PipelineOptions(span.from(),
+        PipelineOptions options = new PipelineOptions(
+                span.from(),
                 Map.of(SkyWatchWorkload.KNOWN_SOURCES_TABLE, input.traffic().getKnownSources()),
                 Long.MAX_VALUE);
         return views.stream()
                 .map(view -> new Execution(
-                        query, view, span.to(), plan.schema(), LocalQuery.createReference(plan, options), new ArrayList<>()))
+                        query,
+                        view,
+                        span.to(),
+                        plan.schema(),
+                        LocalQuery.createReference(plan, options),
+                        new ArrayList<>()))
                 .toList();
     }
 

@@ -1,23 +1,24 @@
 package org.australis.lab.skywatch.report;
 
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
-import org.australis.core.batch.Batch;
 import java.util.HashSet;
-import org.australis.core.time.Span;
-import org.australis.lab.skywatch.check.Outage;
-import org.australis.lab.skywatch.reference.ReferenceResults;
-import org.australis.core.batch.RowHash;
-import java.util.Map;
-import org.australis.lab.skywatch.workload.SkyWatchQuery;
-import org.australis.core.time.Timestamps;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.australis.lab.skywatch.run.ChurnRecord;
-import org.australis.core.AustralisException;
-import org.australis.lab.skywatch.reference.SkyWatchInput;
-import org.jspecify.annotations.Nullable;
-import org.australis.lab.skywatch.reference.InputView;
+import java.util.Map;
 import java.util.Set;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.lab.skywatch.check.Outage;
+import org.australis.lab.skywatch.reference.InputView;
+import org.australis.lab.skywatch.reference.ReferenceResults;
+import org.australis.lab.skywatch.reference.SkyWatchInput;
+import org.australis.lab.skywatch.run.ChurnRecord;
+import org.australis.lab.skywatch.workload.SkyWatchQuery;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The verdict on the further queries of a run, and on the statements that created and dropped them.
  *
@@ -35,16 +36,20 @@ public record ChurnFindings(
     /** Compares each query with the result that it has in one process, between its start and the end of its record. */
     public static ChurnFindings verifyRecord(ChurnRecord record, SkyWatchInput input, @Nullable Outage outage) {
         Map<SkyWatchQuery, Span> spansByQuery = new LinkedHashMap<>();
-        record.lives().forEach(life -> spansByQuery.put(life.query(), new Span(life.start(), Math.max(life.start(), life.end()))));
+        record.lives()
+                .forEach(life ->
+                        spansByQuery.put(life.query(), new Span(life.start(), Math.max(life.start(), life.end()))));
         ReferenceResults references = ReferenceResults.computeLives(input, spansByQuery);
         List<String> failures = new ArrayList<>(findStatementFailures(record.attempts(), outage));
         for (ChurnRecord.Life life : record.lives()) {
-            Batch expected = references.getResult(life.query(), InputView.COMPLETE).rows();
+            Batch expected =
+                    references.getResult(life.query(), InputView.COMPLETE).rows();
             if (!life.problem().isEmpty()) {
                 failures.add(life.query().name() + ": " + life.problem());
             } else if (expected.rowCount() != life.rowCount() || RowHash.computeDigest(expected) != life.digest()) {
-                failures.add(life.query().name() + " differs from the failure-free run between " + Timestamps.format(life.start()) + " and "
-                        + Timestamps.format(life.end()) + ": expected " + expected.rowCount() + " rows, got " + life.rowCount());
+                failures.add(life.query().name() + " differs from the failure-free run between "
+                        + Timestamps.format(life.start()) + " and " + Timestamps.format(life.end()) + ": expected "
+                        + expected.rowCount() + " rows, got " + life.rowCount());
             }
         }
         double[] millis = record.attempts().stream()
@@ -56,7 +61,9 @@ public record ChurnFindings(
                 record.lives().size(),
                 record.lives().stream().mapToLong(ChurnRecord.Life::rowCount).sum(),
                 millis.length,
-                (int) record.attempts().stream().filter(ChurnFindings::isRefused).count(),
+                (int) record.attempts().stream()
+                        .filter(ChurnFindings::isRefused)
+                        .count(),
                 millis.length == 0 ? 0 : millis[millis.length / 2],
                 millis.length == 0 ? 0 : millis[millis.length - 1],
                 failures);
@@ -75,7 +82,8 @@ public record ChurnFindings(
                     ambiguousStatements.add(attempt.statement());
                 }
             } else if (attempt.errorCode() != null && !ambiguousStatements.contains(attempt.statement())) {
-                failures.add(attempt.statement() + " failed with " + attempt.errorCode() + ": " + attempt.errorMessage());
+                failures.add(
+                        attempt.statement() + " failed with " + attempt.errorCode() + ": " + attempt.errorMessage());
             }
         }
         return failures;

@@ -1,10 +1,10 @@
 package org.australis.lab.skywatch.run;
 
-import org.australis.core.AustralisException.Code;
 import java.util.List;
 import org.australis.core.AustralisException;
-import org.jspecify.annotations.Nullable;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;
+import org.jspecify.annotations.Nullable;
+
 /** What {@link QueryChurn} has observed. Times are wall-clock nanoseconds. */
 public record ChurnRecord(List<Life> lives, List<Attempt> attempts) {
     public static final ChurnRecord EMPTY = new ChurnRecord(List.of(), List.of());
@@ -23,5 +23,9 @@ public record ChurnRecord(List<Life> lives, List<Attempt> attempts) {
      * @param errorCode null if it succeeded
      */
     public record Attempt(
-            String statement, long startTime, long endTime, AustralisException.@Nullable Code errorCode, String errorMessage) {}
+            String statement,
+            long startTime,
+            long endTime,
+            AustralisException.@Nullable Code errorCode,
+            String errorMessage) {}
 }

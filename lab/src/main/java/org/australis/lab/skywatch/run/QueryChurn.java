@@ -1,29 +1,30 @@
 package org.australis.lab.skywatch.run;
 
-import java.util.concurrent.Future;
-import java.util.ArrayList;
-import java.util.concurrent.Executors;
-import org.australis.core.batch.Batch;
 import java.time.Duration;
-import org.australis.core.batch.RowHash;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.australis.client.AustralisClient;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
+import org.australis.core.time.Timestamps;
+import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.skywatch.check.ProtocolChecker;
 import org.australis.lab.skywatch.check.SubscriptionHistory;
-import java.util.List;
-import org.australis.runtime.ClusterDirectory;
-import org.australis.core.AustralisException;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.ScheduledExecutorService;
-import org.australis.lab.cluster.LocalClusterOptions;
-import java.util.regex.Pattern;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
-import org.australis.core.time.Timestamps;
-import java.util.Optional;
+import org.australis.runtime.ClusterDirectory;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
+
 /** Creates or drops one further query per interval, on a thread of its own, and subscribes to each for its whole life. */
 final class QueryChurn implements AutoCloseable {
     /** A change drops a query with the probability of their number divided by this. So about half as many run, for varying times. */
@@ -116,7 +117,8 @@ final class QueryChurn implements AutoCloseable {
             String statement = "DROP QUERY " + further.query().name();
             return () -> tryExecute(statement, statement) && dropped.add(further);
         }
-        SkyWatchQuery query = SkyWatchWorkload.createFurtherQuery(templates.get(random.nextInt(templates.size())), created.size());
+        SkyWatchQuery query =
+                SkyWatchWorkload.createFurtherQuery(templates.get(random.nextInt(templates.size())), created.size());
         return () -> tryExecute("CREATE QUERY " + query.name(), query.sql()) && subscribeQuery(query);
     }
 
@@ -129,7 +131,11 @@ final class QueryChurn implements AutoCloseable {
 
     private boolean tryPurge(SkyWatchQuery query) {
         String statement = "DROP QUERY " + query.name() + " PURGE";
-        List<String> viewDrops = VIEW_HEADER.matcher(query.sql()).results().map(view -> "; DROP VIEW " + view.group(1)).toList();
+        List<String> viewDrops = VIEW_HEADER
+                .matcher(query.sql())
+                .results()
+                .map(view -> "; DROP VIEW " + view.group(1))
+                .toList();
         return tryExecute(statement, statement + String.join("", viewDrops.reversed()));
     }
 
@@ -141,7 +147,8 @@ final class QueryChurn implements AutoCloseable {
             attempts.add(new ChurnRecord.Attempt(statement, startTime, clock.getTime(), null, ""));
             return true;
         } catch (AustralisException error) {
-            attempts.add(new ChurnRecord.Attempt(statement, startTime, clock.getTime(), error.code(), String.valueOf(error.getMessage())));
+            attempts.add(new ChurnRecord.Attempt(
+                    statement, startTime, clock.getTime(), error.code(), String.valueOf(error.getMessage())));
             return error.code() != AustralisException.Code.UNAVAILABLE;
         }
     }
@@ -153,6 +160,11 @@ final class QueryChurn implements AutoCloseable {
                 ? ProtocolChecker.findBreachBeforeDrop(history.listReceipts())
                 : history.findFailure().or(() -> ProtocolChecker.findBreach(history.listReceipts()));
         return new ChurnRecord.Life(
-                further.query(), history.getQueryStart(), history.getStableFrontier(), rows.rowCount(), RowHash.computeDigest(rows), problem.orElse(""));
+                further.query(),
+                history.getQueryStart(),
+                history.getStableFrontier(),
+                rows.rowCount(),
+                RowHash.computeDigest(rows),
+                problem.orElse(""));
     }
 }

@@ -31,7 +31,8 @@ final class QueryVariants {
     }
 
     private static String createVariant(String sql, int variant) {
-        return scaleThresholds(QUERY_NUMBER.matcher(sql).replaceAll("_" + variant + "$1"), BigDecimal.valueOf(1000L + variant, 3));
+        return scaleThresholds(
+                QUERY_NUMBER.matcher(sql).replaceAll("_" + variant + "$1"), BigDecimal.valueOf(1000L + variant, 3));
     }
 
     /** Returns a variant of {@code query} whose names and thresholds differ from those of all sets, and for each {@code number}. */
@@ -40,7 +41,9 @@ final class QueryVariants {
         return new SkyWatchQuery(
                 ANY_QUERY_NUMBER.matcher(query.name()).replaceAll(replacement),
                 query.family(),
-                scaleThresholds(ANY_QUERY_NUMBER.matcher(query.sql()).replaceAll(replacement), BigDecimal.valueOf(1_000_001L + number % 999, 6)),
+                scaleThresholds(
+                        ANY_QUERY_NUMBER.matcher(query.sql()).replaceAll(replacement),
+                        BigDecimal.valueOf(1_000_001L + number % 999, 6)),
                 query.maxDelayNanos(),
                 query.scattered(),
                 query.regionIndexes());
