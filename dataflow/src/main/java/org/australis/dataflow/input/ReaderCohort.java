@@ -1,7 +1,6 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -21,7 +20,7 @@ import org.australis.transport.Endpoint;
  * once, and the spans before its stable frontier have been reported.
  */
 final class ReaderCohort implements ScanReader.Listener {
-    private record LiveSpan(BitSet streams, long from, long to, long originNanos) {}
+    private record LiveSpan(StreamSet streams, long from, long to, long originNanos) {}
 
     private final ReaderGroup group;
     private final TimeGrid frontierGrid;
@@ -81,7 +80,7 @@ final class ReaderCohort implements ScanReader.Listener {
     }
 
     @Override
-    public void onLiveSpan(BitSet streams, long from, long to, long originNanos) {
+    public void onLiveSpan(StreamSet streams, long from, long to, long originNanos) {
         spans.add(new LiveSpan(streams, from, to, originNanos));
     }
 
@@ -111,7 +110,7 @@ final class ReaderCohort implements ScanReader.Listener {
         spans.sort(Comparator.comparingLong(LiveSpan::from));
         List<LiveSpan> mergedSpans = new ArrayList<>();
         List<LiveSpan> laterSpans = new ArrayList<>();
-        Map<BitSet, Integer> lastIndexes = new HashMap<>();
+        Map<StreamSet, Integer> lastIndexes = new HashMap<>();
         for (LiveSpan span : spans) {
             if (span.to() > stableFrontier) {
                 Integer index = lastIndexes.get(span.streams());

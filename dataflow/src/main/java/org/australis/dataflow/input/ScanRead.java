@@ -1,9 +1,9 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.StreamSpan;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +12,7 @@ final class ScanRead {
     /** The arguments of a read but its limit, and the {@link BlockFilter#minVersion} of its scan. {@code isPaced} is whether a {@link ReaderCohort} reads. */
     record Request(
             long from,
-            BitSet streams,
+            StreamSet streams,
             boolean isCommittedOnly,
             boolean isBacklog,
             int maxRowCount,
@@ -46,7 +46,8 @@ final class ScanRead {
         return result;
     }
 
-    void addPartition(PartitionInput input, Refusals refusals, BitSet streams, BlockFilter filter, boolean isBacklog) {
+    void addPartition(
+            PartitionInput input, Refusals refusals, StreamSet streams, BlockFilter filter, boolean isBacklog) {
         partitionReads.add(
                 new PartitionRead(input, refusals, new StreamSpan(streams, from, limit), filter, isBacklog, result));
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 
-import java.util.BitSet;
 import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
@@ -16,7 +15,7 @@ import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 
 class SegmentFormatTest {
-    private static final BitSet STREAMS = BitSet.valueOf(new long[] {5});
+    private static final StreamSet STREAMS = StreamSet.fromIndexes(0, 2);
     private static final InputPosition POSITION = new InputPosition("topic", 7, new byte[] {1, 2, 3});
     private static final LogEntry.Segment PLAIN_SEGMENT = new LogEntry.Segment(STREAMS, 0, 10, false, 2, 3, 6, 99);
 
