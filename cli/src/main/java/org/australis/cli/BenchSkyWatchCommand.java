@@ -144,6 +144,14 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
     @Nullable
     Duration retention;
 
+    @Option(
+            names = "--churn",
+            paramLabel = "DURATION",
+            converter = Converters.SecondsConverter.class,
+            description = "Create or drop a further query at this interval, and verify each over its own life.")
+    @Nullable
+    Duration churnInterval;
+
     @Option(names = "--report", paramLabel = "FILE", description = "Also write the figures to this file, as JSON.")
     @Nullable
     Path reportFile;
@@ -339,7 +347,8 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
                 faultDuration != null ? faultDuration : scenario.getDefaultFaultDuration(),
                 restartNodes,
                 recoveryTimeout,
-                retention);
+                retention,
+                churnInterval);
     }
 
     /** The option that divides a step among hosts, as a mixin. */

@@ -16,7 +16,7 @@ final class ReplicaPoller {
     /** More idle replicas than this take turns too. */
     private static final int MAX_IDLE_POLL_COUNT = 200;
 
-    /** An observed replica misses fewer rounds than this in a row, unless it is idle. */
+    /** An observed replica with paced input misses fewer rounds than this in a row. */
     private static final int MAX_OBSERVED_STRIDE = 4;
 
     private static final int ROUNDS_PER_UNOBSERVED_POLL = 40;
@@ -67,8 +67,11 @@ final class ReplicaPoller {
         long turnCount = roundCount / stride;
         idleCount = 0;
         StageReplica[] replicas = observed.toArray(StageReplica[]::new);
-        for (int index = (int) (roundCount % stride); index < replicas.length; index += stride) {
+        for (int index = 0; index < replicas.length; index++) {
             StageReplica replica = replicas[index];
+            if ((roundCount + index) % stride != 0 && replica.hasInputInterval()) {
+                continue;
+            }
             if (replica.isClosed()) {
                 observed.remove(replica);
             } else if (!isObserved(replica)) {

@@ -45,6 +45,7 @@ final class StageReplica implements MemoryGuard.Replica {
     private final CorrectionEstimator correction = new CorrectionEstimator();
     private long nextFullPollNanos = Long.MIN_VALUE;
     private ReplicaPace pace = ReplicaPace.UNPACED;
+    private long inputIntervalNanos;
     private long polledRowCount;
 
     /** The stable frontier at the last poll that found more input rows than {@link #polledRowCount}. */
@@ -111,9 +112,13 @@ final class StageReplica implements MemoryGuard.Replica {
         pace = newPace;
         StageRun run = findRun();
         if (run != null && query.getEntry().stages().size() == 1) {
-            run.setInputInterval(pace.computeInputIntervalNanos(
-                    query.getEntry().stages().getFirst().deadlineNanos()));
+            inputIntervalNanos = pace.computeInputIntervalNanos(query.getEntry().stages().getFirst().deadlineNanos());
+            run.setInputInterval(inputIntervalNanos);
         }
+    }
+
+    boolean hasInputInterval() {
+        return inputIntervalNanos > 0;
     }
 
     /** Only the run needs every poll, and only while its stable output approaches the deadline. */

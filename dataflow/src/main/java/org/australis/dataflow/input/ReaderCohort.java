@@ -1,5 +1,6 @@
 package org.australis.dataflow.input;
 
+import org.australis.ingest.log.StreamSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

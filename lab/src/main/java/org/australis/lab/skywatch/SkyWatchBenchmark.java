@@ -1,5 +1,7 @@
 package org.australis.lab.skywatch;
 
+import org.australis.lab.skywatch.run.ChurnRecord;
+import org.australis.lab.skywatch.report.ChurnFindings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,16 +46,20 @@ public record SkyWatchBenchmark(
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         RunRecord run;
         List<SubscriptionHistory> subscriptions;
+        ChurnRecord churn;
         try {
             BenchmarkRun benchmarkRun = new BenchmarkRun(cluster, options, listener, outputDirectory);
             run = benchmarkRun.executeRun();
             subscriptions = benchmarkRun.listSubscriptions();
+            churn = benchmarkRun.getChurnRecord();
         } finally {
             stopCluster(cluster);
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
         }
         listener.onPhase(RunListener.Phase.VERIFYING);
-        return new RunVerifier(run, subscriptions, unmeasuredDuration).verifyRun(outputDirectory, listener::onProgress);
+        BenchmarkReport report = new RunVerifier(run, subscriptions, unmeasuredDuration).verifyRun(outputDirectory, listener::onProgress);
+        ChurnFindings.verifyRecord(churn, run.input(), run.outage()).addToReport(report);
+        return report;
     }
 
     private synchronized void stopCluster(LocalCluster cluster) {

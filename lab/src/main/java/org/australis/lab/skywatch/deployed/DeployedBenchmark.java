@@ -1,5 +1,6 @@
 package org.australis.lab.skywatch.deployed;
 
+import org.australis.lab.skywatch.report.ChurnFindings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,7 @@ public final class DeployedBenchmark {
             RunRecord.Resources resources,
             List<String> exitedNodes,
             Findings findings,
+            ChurnFindings churn,
             Map<String, Long> digestsByQuery) {}
 
     /** The comparison of some queries with DuckDB. The digests are those of the in-process results. */
@@ -163,6 +165,7 @@ public final class DeployedBenchmark {
                 run.resources(),
                 run.exitedNodes(),
                 verifier.checkSubscriptions(references),
+                ChurnFindings.verifyRecord(record.churn(), input, run.outage()),
                 references.computeDigests());
         listener.onProgress("wrote " + files.writeFile(VERIFIED_PREFIX + name, verified));
     }
@@ -194,7 +197,9 @@ public final class DeployedBenchmark {
                 parts.stream().flatMap(part -> part.exitedNodes().stream()).toList());
         Findings findings =
                 Findings.merge(input, parts.stream().map(VerifiedPart::findings).toList());
-        return new ReportBuilder(run, findings).buildReport(listOracleFailures(parts), outputDirectory);
+        BenchmarkReport report = new ReportBuilder(run, findings).buildReport(listOracleFailures(parts), outputDirectory);
+        parts.forEach(part -> part.churn().addToReport(report));
+        return report;
     }
 
     private void requireCompleteParts(List<VerifiedPart> parts) {

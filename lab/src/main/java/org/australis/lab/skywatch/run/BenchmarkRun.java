@@ -60,6 +60,10 @@ public final class BenchmarkRun {
         }
     }
 
+    public ChurnRecord getChurnRecord() {
+        return harness.getChurnRecord();
+    }
+
     public List<SubscriptionHistory> listSubscriptions() {
         return harness.listSubscriptions();
     }
@@ -70,6 +74,7 @@ public final class BenchmarkRun {
         long startTime = Math.ceilDiv(earliestStart, Timestamps.SECOND) * Timestamps.SECOND;
         SkyWatchTraffic traffic = options.createTraffic(startTime);
         harness.startSending(traffic, Long.MAX_VALUE);
+        harness.startChurn(startTime, Timestamps.END);
         clock.sleepUntil(startTime);
         listener.onPhase(RunListener.Phase.LOADING);
         ResourceSample startSample = monitor.takeSample();

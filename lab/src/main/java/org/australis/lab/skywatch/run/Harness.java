@@ -1,5 +1,6 @@
 package org.australis.lab.skywatch.run;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -13,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
@@ -42,6 +44,7 @@ final class Harness implements AutoCloseable {
     private final AustralisClient client;
     private final Subscribers subscribers = new Subscribers();
     private final LoadGenerator load;
+    private @Nullable QueryChurn churn;
 
     /** The cluster's status is requested from {@code regionIndex}, and saved in {@code outputDirectory}. */
     Harness(
@@ -71,7 +74,11 @@ final class Harness implements AutoCloseable {
         client.executeSql(IntStream.range(0, options.cluster().regionCount())
                 .mapToObj(region -> SkyWatchWorkload.formatStreamSql(region, options.beamsPerSite()))
                 .collect(Collectors.joining("\n")));
-        client.executeSql(options.queries().stream().map(SkyWatchQuery::sql).collect(Collectors.joining("\n")));
+        // A script has at most 2,000 queries and views.
+        options.queries().stream()
+                .map(SkyWatchQuery::sql)
+                .gather(Gatherers.windowFixed(SkyWatchWorkload.FULL_QUERY_COUNT))
+                .forEach(statements -> client.executeSql(String.join("\n", statements)));
     }
 
     /** Subscribes to the queries of {@code part} in each region. Only the first part opens the regions' sources. */
@@ -110,8 +117,23 @@ final class Harness implements AutoCloseable {
         load.startSending(traffic, tickCount);
     }
 
+    /** Starts the churn of the options, if they have one. One process of a run calls it. */
+    void startChurn(long startTime, long endTime) {
+        if (options.churnInterval() != null) {
+            churn = new QueryChurn(directory, options, clock);
+            churn.startChanges(options.churnInterval(), startTime, endTime);
+        }
+    }
+
+    ChurnRecord getChurnRecord() {
+        return churn == null ? ChurnRecord.EMPTY : churn.createRecord();
+    }
+
     /** Closes the streams now, and returns the number of ticks that were sent. */
     long finishSending() {
+        if (churn != null) {
+            churn.stopChanges();
+        }
         return load.finishSending();
     }
 
@@ -121,6 +143,10 @@ final class Harness implements AutoCloseable {
         if (waitForSubscribers(
                 history -> history.getStableFrontier() == Timestamps.END, options.recoveryTimeout(), "ended")) {
             waitUntil(load::isFullyAcknowledged, options.recoveryTimeout());
+            if (churn != null) {
+                churn.stopChanges();
+                waitUntil(churn::haveAllEnded, options.recoveryTimeout());
+            }
         }
     }
 
@@ -197,6 +223,9 @@ final class Harness implements AutoCloseable {
 
     @Override
     public void close() {
+        if (churn != null) {
+            churn.close();
+        }
         load.close();
         subscribers.close();
         client.close();

@@ -25,6 +25,9 @@ import org.australis.runtime.ClusterDirectory;
  * through an input whose start and length are fixed in advance. Whoever operates the cluster injects the fault.
  */
 public final class RegionLoad {
+    /** The last further query is created this long before the streams close, so that it has input. */
+    private static final long FINAL_QUIET_NANOS = 5 * Timestamps.SECOND;
+
     private final ClusterDirectory directory;
     private final RunOptions options;
     private final int regionIndex;
@@ -104,6 +107,9 @@ public final class RegionLoad {
             listener.onProgress("connected; the load lasts from " + Timestamps.format(input.getStartTime()) + " to "
                     + Timestamps.format(input.getEndTime()));
             harness.startSending(input.traffic(), input.tickCount());
+            if (regionIndex == 0 && part.isFirst()) {
+                harness.startChurn(input.getStartTime(), input.getEndTime() - FINAL_QUIET_NANOS);
+            }
             harness.loadUntil(input.getStartTime());
             listener.onPhase(RunListener.Phase.LOADING);
             MetricHistory metrics = scraper.getHistory();
@@ -121,7 +127,7 @@ public final class RegionLoad {
             if (!options.scenario().restartsNodes()) {
                 exitedNodes.addAll(metrics.listRestartedNodes());
             }
-            return new RegionRecord(placement, harness.getLoadLog(), samples, metrics, List.copyOf(exitedNodes));
+            return new RegionRecord(placement, harness.getLoadLog(), samples, metrics, List.copyOf(exitedNodes), harness.getChurnRecord());
         }
     }
 

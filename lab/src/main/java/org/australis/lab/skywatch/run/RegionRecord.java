@@ -15,7 +15,7 @@ public record RegionRecord(
         LoadLog load,
         List<ResourceSample> harnessSamples,
         MetricHistory metrics,
-        List<String> exitedNodes) {
+        List<String> exitedNodes, ChurnRecord churn) {
     /** Selects the samples, whose times are known only after the run. */
     public RunRecord.Resources computeResources(long steadyTime, long faultStart) {
         return new RunRecord.Resources(

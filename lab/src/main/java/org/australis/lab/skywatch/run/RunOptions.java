@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param restartNodes the nodes of {@link Scenario#RESTARTS}, or none for one node of each role
  * @param recoveryTimeout how long the load continues after the fault while a query is not stable and current
  * @param retention the retention of the tables, or null for the default
+ * @param churnInterval how often a further query is created or dropped, or null for never
  */
 public record RunOptions(
         Scenario scenario,
@@ -37,7 +38,8 @@ public record RunOptions(
         Duration faultDuration,
         List<String> restartNodes,
         Duration recoveryTimeout,
-        @Nullable Duration retention) {
+        @Nullable Duration retention,
+        @Nullable Duration churnInterval) {
     private static final int MAX_RATE = 20_000_000;
     private static final int IN_FLIGHT_TICKS = 2;
     private static final int MAX_BEAMS_PER_SITE = 1000;
@@ -64,6 +66,9 @@ public record RunOptions(
         if (scenario == Scenario.CPU_THROTTLE && warmup.toSeconds() < 1) {
             throw AustralisException.invalid(
                     "scenario cpu-throttle needs a warm-up of at least 1 s, in which it measures the healthy CPU time");
+        }
+        if (churnInterval != null && !churnInterval.isPositive()) {
+            throw AustralisException.invalid("the churn interval is 0; expected a positive duration, such as 2s");
         }
         if (!restartNodes.isEmpty() && scenario != Scenario.RESTARTS) {
             throw AustralisException.invalid("nodes to restart were named, but the scenario is " + scenario.formatName()
