@@ -57,7 +57,8 @@ class SimulatedSkyWatchTest {
                 Duration.ofSeconds(faultSeconds),
                 List.of(),
                 Duration.ofMinutes(1),
-                null, null);
+                null,
+                null);
 
         BenchmarkReport report = new SimulatedSkyWatch(options).executeRun(outputDirectory);
 

@@ -112,7 +112,8 @@ final class StageReplica implements MemoryGuard.Replica {
         pace = newPace;
         StageRun run = findRun();
         if (run != null && query.getEntry().stages().size() == 1) {
-            inputIntervalNanos = pace.computeInputIntervalNanos(query.getEntry().stages().getFirst().deadlineNanos());
+            inputIntervalNanos = pace.computeInputIntervalNanos(
+                    query.getEntry().stages().getFirst().deadlineNanos());
             run.setInputInterval(inputIntervalNanos);
         }
     }

@@ -1,6 +1,5 @@
 package org.australis.dataflow.input;
 
-import org.australis.ingest.log.StreamSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.Set;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
+import org.australis.ingest.log.StreamSet;
 import org.australis.transport.Endpoint;
 
 /**

@@ -57,7 +57,8 @@ public final class Demo {
                 SPLIT_DURATION,
                 List.of(),
                 RECOVERY_TIMEOUT,
-                null, null);
+                null,
+                null);
         Path directory = Files.createTempDirectory("australis-demo-");
         DemoNarrator narrator = new DemoNarrator(output, options);
         boolean succeeded = false;

@@ -1,7 +1,5 @@
 package org.australis.lab.skywatch;
 
-import org.australis.lab.skywatch.run.ChurnRecord;
-import org.australis.lab.skywatch.report.ChurnFindings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,8 +11,10 @@ import org.australis.core.AustralisException;
 import org.australis.lab.cluster.LocalCluster;
 import org.australis.lab.skywatch.check.SubscriptionHistory;
 import org.australis.lab.skywatch.report.BenchmarkReport;
+import org.australis.lab.skywatch.report.ChurnFindings;
 import org.australis.lab.skywatch.report.RunVerifier;
 import org.australis.lab.skywatch.run.BenchmarkRun;
+import org.australis.lab.skywatch.run.ChurnRecord;
 import org.australis.lab.skywatch.run.DiskStall;
 import org.australis.lab.skywatch.run.RunListener;
 import org.australis.lab.skywatch.run.RunOptions;
@@ -57,7 +57,8 @@ public record SkyWatchBenchmark(
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
         }
         listener.onPhase(RunListener.Phase.VERIFYING);
-        BenchmarkReport report = new RunVerifier(run, subscriptions, unmeasuredDuration).verifyRun(outputDirectory, listener::onProgress);
+        BenchmarkReport report = new RunVerifier(run, subscriptions, unmeasuredDuration)
+                .verifyRun(outputDirectory, listener::onProgress);
         ChurnFindings.verifyRecord(churn, run.input(), run.outage()).addToReport(report);
         return report;
     }

@@ -1,6 +1,5 @@
 package org.australis.lab.skywatch.deployed;
 
-import org.australis.lab.skywatch.report.ChurnFindings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import org.australis.lab.skywatch.reference.OracleCheck;
 import org.australis.lab.skywatch.reference.ReferenceResults;
 import org.australis.lab.skywatch.reference.SkyWatchInput;
 import org.australis.lab.skywatch.report.BenchmarkReport;
+import org.australis.lab.skywatch.report.ChurnFindings;
 import org.australis.lab.skywatch.report.Findings;
 import org.australis.lab.skywatch.report.ReportBuilder;
 import org.australis.lab.skywatch.report.RunVerifier;
@@ -197,7 +197,8 @@ public final class DeployedBenchmark {
                 parts.stream().flatMap(part -> part.exitedNodes().stream()).toList());
         Findings findings =
                 Findings.merge(input, parts.stream().map(VerifiedPart::findings).toList());
-        BenchmarkReport report = new ReportBuilder(run, findings).buildReport(listOracleFailures(parts), outputDirectory);
+        BenchmarkReport report =
+                new ReportBuilder(run, findings).buildReport(listOracleFailures(parts), outputDirectory);
         parts.forEach(part -> part.churn().addToReport(report));
         return report;
     }

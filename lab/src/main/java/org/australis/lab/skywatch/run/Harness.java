@@ -1,6 +1,5 @@
 package org.australis.lab.skywatch.run;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -31,6 +30,7 @@ import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.runtime.ClusterDirectory;
+import org.jspecify.annotations.Nullable;
 
 /** The sources and subscribers of one process: those of all regions for a local cluster, or of one for a deployed cluster. */
 final class Harness implements AutoCloseable {

@@ -127,7 +127,13 @@ public final class RegionLoad {
             if (!options.scenario().restartsNodes()) {
                 exitedNodes.addAll(metrics.listRestartedNodes());
             }
-            return new RegionRecord(placement, harness.getLoadLog(), samples, metrics, List.copyOf(exitedNodes), harness.getChurnRecord());
+            return new RegionRecord(
+                    placement,
+                    harness.getLoadLog(),
+                    samples,
+                    metrics,
+                    List.copyOf(exitedNodes),
+                    harness.getChurnRecord());
         }
     }
 

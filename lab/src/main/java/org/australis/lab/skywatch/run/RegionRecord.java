@@ -15,7 +15,8 @@ public record RegionRecord(
         LoadLog load,
         List<ResourceSample> harnessSamples,
         MetricHistory metrics,
-        List<String> exitedNodes, ChurnRecord churn) {
+        List<String> exitedNodes,
+        ChurnRecord churn) {
     /** Selects the samples, whose times are known only after the run. */
     public RunRecord.Resources computeResources(long steadyTime, long faultStart) {
         return new RunRecord.Resources(

@@ -270,7 +270,8 @@ class RunVerifierTest {
                 Duration.ofSeconds(5),
                 List.of(),
                 Duration.ZERO,
-                null, null);
+                null,
+                null);
         Span faultSpan = scenario == Scenario.HEALTHY
                 ? new Span(INPUT.getEndTime(), INPUT.getEndTime())
                 : new Span(toTime(10), toTime(15));
