@@ -1,24 +1,26 @@
 package org.australis.dataflow;
 
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.australis.catalog.CatalogSnapshot;
+import java.util.stream.Stream;
+import org.australis.catalog.CatalogState;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.MeasuredLoad;
-import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
@@ -32,7 +34,6 @@ import org.australis.dataflow.input.InputStatistics;
 import org.australis.dataflow.input.member.InputServer;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.dataflow.replay.ReplayService;
-import org.australis.dataflow.stage.StageRun;
 import org.australis.dataflow.step.ScanErrors;
 import org.australis.dataflow.step.StepResources;
 import org.australis.dataflow.step.WorkMeter;
@@ -51,9 +52,6 @@ import org.slf4j.LoggerFactory;
 public final class FragmentHost {
     private static final Logger LOG = LoggerFactory.getLogger(FragmentHost.class);
 
-    /** More idle replicas than this take turns, since polling thousands of them would saturate the event loop. */
-    private static final int MAX_IDLE_POLL_COUNT = 200;
-
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final StepResources resources;
@@ -64,18 +62,20 @@ public final class FragmentHost {
     private final HeadHost heads;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final ReaderLeases readerLeases;
+    private final ReplicaPoller poller;
     private final IngestFloors ingestFloors;
     private final FailureRecorder failures;
     private final FrontierCommitter frontiers;
     private final ReplicaServices replicaServices;
     private final FileTransfer fileTransfer;
-    private final Map<Long, DeployedQuery> queries = new TreeMap<>();
+    private final NavigableMap<Long, DeployedQuery> queries = new TreeMap<>();
     private final Set<FragmentId> assignedFragments = new LinkedHashSet<>();
     private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
+    private CatalogState appliedSnapshot = CatalogState.EMPTY;
+    private boolean hasUnknownDirectories;
     private long nextRestartNanos;
     private int scrubCount;
-    private long pollCount;
-    private int idleReplicaCount;
+    private long guardRoundCount;
     private boolean isPolling;
     private final CompletableFuture<Void> firstScan = new CompletableFuture<>();
 
@@ -87,6 +87,7 @@ public final class FragmentHost {
         this.endpoint = endpoint;
         this.catalog = catalog;
         readerLeases = new ReaderLeases(endpoint.environment().clock());
+        poller = new ReplicaPoller(endpoint.timeouts());
         frontiers = new FrontierCommitter(endpoint.environment());
         fileTransfer = new FileTransfer(endpoint);
         failures = new FailureRecorder(endpoint.name(), catalog);
@@ -134,7 +135,7 @@ public final class FragmentHost {
         endpoint.rpc()
                 .register(
                         OpenSessions.LIST_OPEN_SESSIONS, id -> CompletableFuture.completedFuture(listOpenSessions(id)));
-        catalog.addListener(this::applyCatalog);
+        catalog.addListener(_ -> applyCatalog(catalog.getSnapshot()));
         applyCatalog(catalog.getSnapshot());
         frontiers.synchronizeCatalog(catalog);
         DigestExchange digests = new DigestExchange(endpoint, replicas);
@@ -207,6 +208,10 @@ public final class FragmentHost {
         return findReplica(new FragmentId(feed.queryId(), feed.stage(), feed.partition()));
     }
 
+    void onSubscription(StageReplica replica) {
+        poller.markObserved(replica);
+    }
+
     boolean isQueryOutput(FeedId feed) {
         DeployedQuery query = queries.get(feed.queryId());
         return query != null && feed.stage() == query.getEntry().stages().size() - 1 && feed.consumerPartition() == 0;
@@ -251,67 +256,108 @@ public final class FragmentHost {
         return mayHaveRetention;
     }
 
-    private void applyCatalog(CatalogSnapshot snapshot) {
-        Set<Long> queryIds = new HashSet<>();
-        assignedFragments.clear();
-        for (QueryEntry entry : snapshot.list(QueryEntry.KIND)) {
-            queryIds.add(entry.id());
-            DeployedQuery query = queries.computeIfAbsent(
-                    entry.id(), _ -> new DeployedQuery(catalog, entry, endpoint.capacities(), guard::isStateScarce));
-            query.update(entry);
-            collectAssignments(query);
+    /** Visits only the queries that have changed, unless the change is global. */
+    private void applyCatalog(CatalogState snapshot) {
+        CatalogChange change = CatalogChange.compareStates(appliedSnapshot, snapshot);
+        // If this call throws, the next change is global.
+        appliedSnapshot = CatalogState.EMPTY;
+        applyChange(change, snapshot);
+        appliedSnapshot = snapshot;
+    }
+
+    private void applyChange(CatalogChange change, CatalogState snapshot) {
+        List<FragmentId> previousIds = change.isGlobal()
+                ? Stream.concat(replicas.keySet().stream(), assignedFragments.stream())
+                        .distinct()
+                        .toList()
+                : listLocalFragments(change.previousEntries());
+        Set<Long> deletedIds = new HashSet<>(
+                change.isGlobal()
+                        ? queries.keySet()
+                        : change.previousEntries().stream().map(QueryEntry::id).toList());
+        change.entries().forEach(entry -> deletedIds.remove(entry.id()));
+        List<FragmentId> ids = listLocalFragments(change.entries());
+        previousIds.forEach(assignedFragments::remove);
+        assignedFragments.addAll(ids);
+        List<DeployedQuery> changedQueries =
+                change.entries().stream().map(this::updateQuery).toList();
+        if (queries.keySet().removeAll(deletedIds)) {
+            consumerCheckpoints.retainQueries(queries.keySet());
         }
-        queries.keySet().retainAll(queryIds);
-        input.applyCatalog(snapshot);
+        if (change.isGlobal()) {
+            input.applyCatalog(snapshot);
+        }
         replay.applyCatalog(snapshot);
-        consumerCheckpoints.retainQueries(queryIds);
         failures.applyCatalog(queries, assignedFragments);
-        frontiers.applyAssignments(assignedFragments);
-        for (FragmentId id : List.copyOf(replicas.keySet())) {
-            if (!assignedFragments.contains(id)) {
-                Objects.requireNonNull(replicas.remove(id)).close();
-                endpoint.storage().delete(id.toDirectory());
-            }
+        if (change.isGlobal() || !ids.equals(previousIds)) {
+            frontiers.applyAssignments(assignedFragments);
         }
-        deleteUnassignedDirectories(
-                queryIds.stream().mapToLong(Long::longValue).max().orElse(-1));
-        replicas.values().forEach(StageReplica::applyCatalog);
-        startReplicas();
-        if (snapshot.getVersion() > 0) {
+        previousIds.stream().filter(id -> !assignedFragments.contains(id)).forEach(this::deleteReplica);
+        if (change.isGlobal() || hasUnknownDirectories) {
+            deleteUnassignedDirectories(queries.isEmpty() ? -1 : queries.lastKey());
+        }
+        ids.stream().map(replicas::get).filter(Objects::nonNull).forEach(StageReplica::applyCatalog);
+        startReplicas(ids);
+        if (!change.isGlobal()) {
+            ingestFloors.lowerFloors(changedQueries, queries);
+        } else if (snapshot.getVersion() > 0) {
             ingestFloors.updateFloors(queries);
         }
     }
 
-    private void collectAssignments(DeployedQuery query) {
-        QueryEntry entry = query.getEntry();
-        for (int stage = query.findFirstHostedStage(); stage < entry.stages().size(); stage++) {
-            List<List<String>> replicasByPartition = entry.stages().get(stage).replicasByPartition();
-            for (int partition = 0; partition < replicasByPartition.size(); partition++) {
-                if (replicasByPartition.get(partition).contains(endpoint.name())) {
-                    assignedFragments.add(new FragmentId(entry.id(), stage, partition));
+    private DeployedQuery updateQuery(QueryEntry entry) {
+        DeployedQuery query = queries.computeIfAbsent(
+                entry.id(), _ -> new DeployedQuery(catalog, entry, endpoint.capacities(), guard::isStateScarce));
+        query.update(entry);
+        return query;
+    }
+
+    private List<FragmentId> listLocalFragments(List<QueryEntry> entries) {
+        List<FragmentId> ids = new ArrayList<>();
+        for (QueryEntry entry : entries) {
+            for (int stage = entry.findFirstHostedStage();
+                    stage < entry.stages().size();
+                    stage++) {
+                List<List<String>> replicasByPartition =
+                        entry.stages().get(stage).replicasByPartition();
+                for (int partition = 0; partition < replicasByPartition.size(); partition++) {
+                    if (replicasByPartition.get(partition).contains(endpoint.name())) {
+                        ids.add(new FragmentId(entry.id(), stage, partition));
+                    }
                 }
             }
         }
+        return ids;
+    }
+
+    /** A replica that has failed to start may have a directory too. */
+    private void deleteReplica(FragmentId id) {
+        StageReplica replica = replicas.remove(id);
+        if (replica != null) {
+            replica.close();
+        }
+        endpoint.storage().delete(id.toDirectory());
     }
 
     /** Deletes what was unassigned while the node was down. Query ids ascend, so a larger id may be one not yet known. */
     private void deleteUnassignedDirectories(long maxQueryId) {
         Set<String> assignedDirectories =
                 assignedFragments.stream().map(FragmentId::toDirectory).collect(Collectors.toSet());
+        hasUnknownDirectories = false;
         for (String name : endpoint.storage().list(FragmentId.ROOT_DIRECTORY)) {
             String directory = FragmentId.ROOT_DIRECTORY + "/" + name;
-            if (!assignedDirectories.contains(directory)
-                    && Long.parseLong(name.substring(0, name.indexOf('-'))) <= maxQueryId) {
+            if (Long.parseLong(name.substring(0, name.indexOf('-'))) > maxQueryId) {
+                hasUnknownDirectories = true;
+            } else if (!assignedDirectories.contains(directory)) {
                 endpoint.storage().delete(directory);
             }
         }
     }
 
     /** Starts one replica per turn of the event loop, since restoring one can take many milliseconds. */
-    private void startReplicas() {
-        nextRestartNanos = endpoint.monotonicNanos() + 4 * endpoint.timeouts().retryIntervalNanos();
+    private void startReplicas(Collection<FragmentId> ids) {
         startNextReplica(new ArrayDeque<>(
-                assignedFragments.stream().filter(id -> findReplica(id) == null).toList()));
+                ids.stream().filter(id -> findReplica(id) == null).toList()));
     }
 
     private void startNextReplica(ArrayDeque<FragmentId> pendingIds) {
@@ -326,6 +372,7 @@ public final class FragmentHost {
                 DeployedQuery query = Objects.requireNonNull(queries.get(id.queryId()));
                 StageReplica replica = new StageReplica(replicaServices, heads.createRuntime(query, id), query, id);
                 replicas.put(id, replica);
+                poller.markObserved(replica);
                 if (id.stage() == 0) {
                     firstScan.complete(null);
                 }
@@ -352,9 +399,11 @@ public final class FragmentHost {
     private void startPolling() {
         if (!isPolling) {
             isPolling = true;
+            nextRestartNanos =
+                    endpoint.monotonicNanos() + 4 * endpoint.timeouts().retryIntervalNanos();
             Scheduler scheduler = endpoint.scheduler();
             scheduler.scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos() / 2, this::poll);
-            scheduler.scheduleRepeatedly(2 * endpoint.timeouts().heartbeatIntervalNanos(), guard::enforceQuotas);
+            scheduler.scheduleRepeatedly(2 * endpoint.timeouts().heartbeatIntervalNanos(), this::enforceDueQuotas);
             resources.memory().setOverflowListener(() -> scheduler.execute(guard::enforceQuotas));
         }
     }
@@ -368,33 +417,21 @@ public final class FragmentHost {
                 .ifPresent(StageReplica::scrubOutput);
     }
 
-    /** Returns whether a replica has stopped, or has already announced that no input reaches it. */
-    private boolean isIdle(StageReplica replica, long now) {
-        StageRun run = replica.findRun();
-        return run == null
-                || (replica.getOutput().isStalled()
-                        && run.findInputOriginNanos()
-                                < now - endpoint.timeouts().sessionTimeoutNanos());
+    /** A check visits every replica. Fast growth causes one at once. */
+    private void enforceDueQuotas() {
+        if (guardRoundCount++ % poller.computeSlowdownFactor() == 0) {
+            guard.enforceQuotas();
+        }
     }
 
     private void poll() {
         long now = endpoint.monotonicNanos();
-        int stride = Math.max(1, Math.ceilDiv(idleReplicaCount, MAX_IDLE_POLL_COUNT));
-        pollCount++;
-        idleReplicaCount = 0;
-        for (StageReplica replica : replicas.values()) {
-            if (!replica.isClosed() && (!isIdle(replica, now) || (pollCount + idleReplicaCount++) % stride == 0)) {
-                try {
-                    replica.poll(now);
-                } catch (UncheckedIOException | AustralisException exception) {
-                    replica.onFailure(exception);
-                }
-            }
-        }
+        poller.runRound(now);
         if (now >= nextRestartNanos) {
+            nextRestartNanos = now + 4 * endpoint.timeouts().retryIntervalNanos();
             failures.submitFailures();
             scrubNextReplica();
-            startReplicas();
+            startReplicas(assignedFragments);
         }
     }
 }
