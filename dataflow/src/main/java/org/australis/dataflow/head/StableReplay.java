@@ -249,7 +249,8 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
     }
 
     /** Returns the end of the known rows, or the start of output that can be confirmed. */
-    private long findBacklogEnd() {
+    @Override
+    public long findBacklogEnd() {
         long rowsEnd = scanPorts.stream()
                 .mapToLong(port -> union.getInputs().getReaders().get(port).findClosedRowsEnd())
                 .max()

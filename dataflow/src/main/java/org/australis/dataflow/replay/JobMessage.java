@@ -24,7 +24,12 @@ sealed interface JobMessage {
     static @Nullable JobMessage read(WireReader reader) {
         return switch (MessageHeader.readType(reader, Type.values())) {
             case null -> null;
-            case START -> new Start(reader.readList(ReplayTask::read), reader.readVarLong(), reader.readBoolean());
+            case START ->
+                new Start(
+                        reader.readList(ReplayTask::read),
+                        reader.readVarLong(),
+                        reader.readBoolean(),
+                        reader.readLong());
             case CREDIT -> new Credit(reader.readVarLong());
             case REFUSAL -> new Refusal();
             case OUTPUT ->
@@ -37,16 +42,20 @@ sealed interface JobMessage {
     /**
      * The owner's first message.
      *
-     * @param expectedBytes the memory that the worker reserves for the job
+     * @param expectedBytes the memory that the worker reserves for the state and output of the tasks
      * @param isRequired whether the worker must run the job even without that memory
+     * @param shareKey of the {@link JobCell} whose other jobs the worker waits for, or {@link #NOT_SHARED}
      */
-    record Start(List<ReplayTask> tasks, long expectedBytes, boolean isRequired) implements JobMessage {
+    record Start(List<ReplayTask> tasks, long expectedBytes, boolean isRequired, long shareKey) implements JobMessage {
+        static final long NOT_SHARED = 0;
+
         @Override
         public void write(WireWriter writer) {
             MessageHeader.writeType(writer, Type.START);
             writer.writeList(tasks, (_, task) -> task.write(writer));
             writer.writeVarLong(expectedBytes);
             writer.writeBoolean(isRequired);
+            writer.writeLong(shareKey);
         }
     }
 
@@ -59,7 +68,7 @@ sealed interface JobMessage {
         }
     }
 
-    /** The worker lacks the memory for the job, or its catalog is too old. */
+    /** The worker lacks the memory for the job, or its catalog is too old, or the unsent output has delayed the jobs of other owners. */
     record Refusal() implements JobMessage {
         @Override
         public void write(WireWriter writer) {
@@ -67,7 +76,7 @@ sealed interface JobMessage {
         }
     }
 
-    /** The next slice of a task. {@code peakBytes} is the most memory that the job has had so far, and {@code inputRowCount} the rows that it has read. */
+    /** The next slice of a task. {@code peakBytes} is the most memory that the tasks have had so far, and {@code inputRowCount} the rows that the job has read. */
     record Output(int taskIndex, ReplaySlice slice, long peakBytes, long inputRowCount) implements JobMessage {
         @Override
         public void write(WireWriter writer) {

@@ -17,8 +17,8 @@ final class JobSizer {
     /** The jobs of a long backlog are up to this multiple of the shortest, since each begins with about a second of round trips. */
     private static final int MAX_BACKLOG_FACTOR = 4;
 
-    /** The expected memory of the first job, in multiples of {@code Capacities.creditBytes}, which is the window of one source. */
-    private static final int FIRST_JOB_CREDIT_COUNT = 16;
+    /** The expected memory of the first job's tasks, in multiples of {@code Capacities.creditBytes}. */
+    private static final int FIRST_JOB_CREDIT_COUNT = 4;
 
     private final long baseDuration;
     private final long targetNanos;
@@ -36,7 +36,7 @@ final class JobSizer {
         minRowCount = (long) MIN_STEP_COUNT * environment.capacities().stepRowCount();
         duration = minDuration;
         expectedBytes = Math.min(
-                environment.capacities().heapBytes() / 8,
+                environment.capacities().heapBytes() / 32,
                 (long) FIRST_JOB_CREDIT_COUNT * environment.capacities().creditBytes());
     }
 
@@ -50,6 +50,14 @@ final class JobSizer {
     void setBacklog(double unassignedDuration, int minJobCount) {
         backlogDuration =
                 roundDuration(Math.min(unassignedDuration / minJobCount, (double) MAX_BACKLOG_FACTOR * minDuration));
+    }
+
+    /** Makes the jobs fill one {@link JobCell} each, and returns true, unless they are longer for their sparse input or their lookback. */
+    boolean tryAlignWithCells() {
+        boolean fitsCell =
+                duration <= ReplayService.BASE_JOB_DURATION && baseDuration == ReplayService.BASE_JOB_DURATION;
+        backlogDuration = fitsCell ? baseDuration : backlogDuration;
+        return fitsCell;
     }
 
     long getExpectedBytes() {

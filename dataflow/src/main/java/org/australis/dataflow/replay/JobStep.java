@@ -1,6 +1,7 @@
 package org.australis.dataflow.replay;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
@@ -30,6 +31,7 @@ final class JobStep {
     private final List<SharedBatch> batches;
     private final AtomicLong decodedBytes = new AtomicLong();
     private final AtomicLong freeBytes;
+    private final AtomicInteger nextSourceIndex = new AtomicInteger();
     private final HeapBudget.Account account;
 
     /** The state and the unsent output of the job's tasks may grow by {@code freeBytes} in this step, as far as the limit of {@code account} leaves that beside the other jobs. */
@@ -55,6 +57,13 @@ final class JobStep {
         return scan.getSourceIndexes().stream()
                 .mapToInt(index -> rows.rowsBySource().get(index).rowCount())
                 .sum();
+    }
+
+    /** Decodes the sources that no other thread has begun. Tasks read them in the same order, so their threads would wait for each other. */
+    void decodeRemainingSources() {
+        for (int index; (index = nextSourceIndex.getAndIncrement()) < batches.size(); ) {
+            batches.get(index).getOrDecode(index);
+        }
     }
 
     List<PortBatch> decodeRows(JobInput.ScanInput scan) {

@@ -170,6 +170,7 @@ final class OwnedJob implements SessionHandler {
             // Without credit, the slices of slow readers have kept another waiting. The next jobs separate them.
             endSession(lacksCredit ? Outcome.FINISHED : Outcome.LOST);
         }
+        hasLackedCredit |= lacksCredit();
     }
 
     void endSession(Outcome outcome) {

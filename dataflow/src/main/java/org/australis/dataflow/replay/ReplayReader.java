@@ -19,6 +19,9 @@ public final class ReplayReader {
 
         long getCommittedFrontier();
 
+        /** Returns the end of the backlog, which may not be committed yet. */
+        long findBacklogEnd();
+
         /** Returns the shortest span whose warm-up is a small part of its work. */
         long findMinJobDuration();
 
@@ -88,6 +91,10 @@ public final class ReplayReader {
     public void close() {
         suspendReader();
         scheduler.removeReader(this);
+    }
+
+    long findBacklogEnd() {
+        return consumer.findBacklogEnd();
     }
 
     Set<String> getInputRegions() {

@@ -5,10 +5,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
 import org.australis.dataflow.step.WakeupTimer;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,17 @@ final class ReplayScheduler implements OwnedJob.Listener {
     /** The most running jobs, apart from one for a blocked reader. */
     private static final int MAX_JOB_COUNT = 24;
 
-    /** An owner's second job uses a worker while its first waits for a round trip. */
-    private static final int MIN_JOBS_PER_WORKER = 2;
+    /** The limit instead while jobs are shared. An owner that waits for one of its jobs to end misses the reads of the others. */
+    private static final int MAX_SHARED_JOB_COUNT = 64;
+
+    /** An owner's further jobs use a worker while its first waits for round trips. */
+    private static final int MIN_JOBS_PER_WORKER = 3;
+
+    /** With a shorter backlog, waiting for other owners takes longer than reading the input for each. */
+    private static final long MIN_SHARED_BACKLOG = 9 * ReplayService.BASE_JOB_DURATION;
+
+    /** The correction ends with the jobs of this last part of the backlog, so they do not wait. */
+    private static final long UNSHARED_TAIL = 2 * ReplayService.BASE_JOB_DURATION;
 
     /** A job that is this many times slower than another is moved to a less busy worker. */
     private static final int STRAGGLER_FACTOR = 4;
@@ -34,6 +45,12 @@ final class ReplayScheduler implements OwnedJob.Listener {
     private final WakeupTimer timer;
     private final List<ReplayReader> readers = new ArrayList<>();
     private final List<OwnedJob> jobs = new ArrayList<>();
+
+    /** Whether the backlog has been long enough to share its jobs. A scheduler ends with its backlog. */
+    private boolean hasLongBacklog;
+
+    /** Whether the jobs that start now fill {@link JobCell}s. */
+    private boolean isSharing;
 
     /** No job starts before this time, so that readers which open or get new input in one tick share it. */
     private long nextStartNanos = Long.MAX_VALUE;
@@ -169,6 +186,7 @@ final class ReplayScheduler implements OwnedJob.Listener {
         if (worker == null && !isRequired) {
             return false;
         }
+        JobCell cell = findSharedCell(gaps);
         List<Assignment> assignments = new ArrayList<>();
         gaps.forEach((reader, gap) ->
                 assignments.add(reader.addAssignment(gap.from(), Math.min(sizer.findJobEnd(gap.from()), gap.to()))));
@@ -179,19 +197,43 @@ final class ReplayScheduler implements OwnedJob.Listener {
                 endpoint,
                 isRequired || worker == null ? endpoint.name() : worker,
                 assignments,
-                new JobMessage.Start(tasks, sizer.getExpectedBytes(), isRequired),
+                new JobMessage.Start(
+                        tasks,
+                        sizer.getExpectedBytes(),
+                        isRequired,
+                        cell == null || isRequired ? JobMessage.Start.NOT_SHARED : cell.computeShareKey()),
                 this));
         return true;
     }
 
     private @Nullable String findWorker(Map<ReplayReader, Span> gaps, List<OwnedJob> runningJobs) {
+        List<String> busyNodes = runningJobs.stream().map(OwnedJob::getWorker).toList();
         // A job has at most one thread per task.
-        return workers.findWorker(
-                gaps.keySet().stream()
-                        .flatMap(reader -> reader.getInputRegions().stream())
-                        .collect(Collectors.toSet()),
-                runningJobs.stream().map(OwnedJob::getWorker).toList(),
-                Math.max(MIN_JOBS_PER_WORKER, Math.ceilDiv(RunningJob.findMaxThreadCount(endpoint), gaps.size())));
+        int maxJobCount =
+                Math.max(MIN_JOBS_PER_WORKER, Math.ceilDiv(RunningJob.findMaxThreadCount(endpoint), gaps.size()));
+        JobCell cell = findSharedCell(gaps);
+        return cell == null
+                ? workers.findWorker(collectInputRegions(gaps), busyNodes, maxJobCount)
+                : workers.findCellWorker(cell, busyNodes, maxJobCount);
+    }
+
+    /** Returns null unless the job of {@code gaps} should wait for those of other owners. */
+    private @Nullable JobCell findSharedCell(Map<ReplayReader, Span> gaps) {
+        return isSharing && gaps.entrySet().stream().anyMatch(gap -> hasBacklog(gap, UNSHARED_TAIL))
+                ? JobCell.findCell(
+                        collectInputRegions(gaps),
+                        gaps.values().iterator().next().from())
+                : null;
+    }
+
+    private static boolean hasBacklog(Map.Entry<ReplayReader, Span> gap, long minDuration) {
+        return gap.getKey().findBacklogEnd() > Timestamps.add(gap.getValue().from(), minDuration);
+    }
+
+    private static Set<String> collectInputRegions(Map<ReplayReader, Span> gaps) {
+        return gaps.keySet().stream()
+                .flatMap(reader -> reader.getInputRegions().stream())
+                .collect(Collectors.toSet());
     }
 
     /** Ends the job of {@link #findUnawaitedJob} if its worker can then take the job of {@code gaps}, and returns that worker. */
@@ -234,6 +276,11 @@ final class ReplayScheduler implements OwnedJob.Listener {
                         .max()
                         .orElse(0),
                 MAX_JOB_COUNT);
+        hasLongBacklog |= gapsByReader.entrySet().stream().anyMatch(gap -> hasBacklog(gap, MIN_SHARED_BACKLOG));
+        isSharing = hasLongBacklog
+                && workers.hasSeveralOwners()
+                && collectInputRegions(gapsByReader).size() > 1
+                && sizer.tryAlignWithCells();
         Map<Long, Map<ReplayReader, Span>> gapsByJobEnd = new TreeMap<>();
         gapsByReader.forEach((reader, gap) -> gapsByJobEnd
                 .computeIfAbsent(sizer.findJobEnd(gap.from()), _ -> new LinkedHashMap<>())
@@ -281,14 +328,15 @@ final class ReplayScheduler implements OwnedJob.Listener {
      * ended in that way, so {@link #startJobs} terminates.
      */
     private boolean tryReserveJob(boolean isReaderBlocked, boolean isReaderWaiting) {
-        OwnedJob job = isReaderWaiting && listRunningJobs().size() > MAX_JOB_COUNT ? findUnawaitedJob() : null;
+        int maxJobCount = isSharing ? MAX_SHARED_JOB_COUNT : MAX_JOB_COUNT;
+        OwnedJob job = isReaderWaiting && listRunningJobs().size() > maxJobCount ? findUnawaitedJob() : null;
         if (job != null) {
             job.endSession(OwnedJob.Outcome.FINISHED);
         }
         // While a job is much slower than its input arrived, further ones would only take its processing time.
         return isReaderBlocked
-                ? listRunningJobs().size() <= MAX_JOB_COUNT
-                : listRunningJobs().size() < MAX_JOB_COUNT
+                ? listRunningJobs().size() <= maxJobCount
+                : listRunningJobs().size() < maxJobCount
                         && listRunningJobs().stream().noneMatch(this::isSlowerThanInput);
     }
 }

@@ -1,6 +1,7 @@
 package org.australis.dataflow.replay;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.australis.catalog.metadata.PartitionId;
@@ -16,22 +17,21 @@ import org.australis.transport.session.Session;
 import org.australis.transport.session.SessionHandler;
 import org.jspecify.annotations.Nullable;
 
-/** Accepts the jobs of any node, as far as this node's memory allows. */
+/** Accepts the jobs of any node, as far as this node's memory allows. Those with the same share key that arrive together read the input once. */
 final class ReplayWorker {
     private final Endpoint endpoint;
-    private final CommittedInput input;
-    private final WorkMeter meter;
     private final JobPrograms programs;
+    private final RunningJob.Resources resources;
     private final WakeupTimer idleTimer;
     private final List<RunningJob> jobs = new ArrayList<>();
+    private final Map<Long, RunningJob> collectingJobsByKey = new HashMap<>();
     private @Nullable RunningJob warmUpJob;
 
     /** {@code queries} is the host's live map. */
     ReplayWorker(Endpoint endpoint, CommittedInput input, WorkMeter meter, Map<Long, DeployedQuery> queries) {
         this.endpoint = endpoint;
-        this.input = input;
-        this.meter = meter;
         programs = new JobPrograms(queries);
+        resources = new RunningJob.Resources(endpoint, input, meter, programs, this::computeThreadLimit);
         idleTimer = new WakeupTimer(endpoint.environment(), this::releaseIdlePrograms);
     }
 
@@ -50,17 +50,11 @@ final class ReplayWorker {
         if (!jobs.isEmpty()) {
             return false;
         }
-        warmUpJob = new RunningJob(
-                endpoint,
-                input,
-                meter,
-                programs,
-                client,
-                new JobMessage.Start(tasks, 0, false),
-                new JobInput(partition::equals),
-                () -> 1,
-                WorkMeter.Purpose.WARM_UP);
-        warmUpJob.setByteLimit(Long.MAX_VALUE);
+        JobPart part = new JobPart(client, new JobMessage.Start(tasks, 0, false, JobMessage.Start.NOT_SHARED));
+        part.setByteLimit(Long.MAX_VALUE);
+        warmUpJob = new RunningJob(resources, new JobInput(partition::equals), WorkMeter.Purpose.WARM_UP);
+        warmUpJob.addPart(part);
+        warmUpJob.startTasks();
         restartIdleTimer();
         return true;
     }
@@ -72,28 +66,53 @@ final class ReplayWorker {
         }
     }
 
-    /** Threads of one job wait for each other at every step, so the cores go to different jobs first. */
+    /** Threads of one job wait for each other at every step, so the cores go to different jobs first. The warm-up is not among them. */
     private int computeThreadLimit() {
         long computingCount = jobs.stream().filter(RunningJob::isComputing).count();
-        return (int) Math.max(1, RunningJob.findMaxThreadCount(endpoint) / Math.max(1, computingCount));
+        return computingCount == 0 ? 1 : (int) Math.max(1, RunningJob.findMaxThreadCount(endpoint) / computingCount);
     }
 
-    private boolean canRunJob(JobMessage.Start start) {
+    /** Returns the job that runs {@code part}, or null if this node refuses it. */
+    private @Nullable RunningJob tryAcceptPart(JobPart part, JobMessage.Start start) {
         jobs.removeIf(RunningJob::isClosed);
-        long reservedBytes = jobs.stream().mapToLong(RunningJob::estimateBytes).sum();
-        return start.tasks().stream().allMatch(programs::canRunTask)
-                && (start.isRequired()
-                        || jobs.isEmpty()
-                        || reservedBytes + start.expectedBytes()
-                                <= Math.min(
-                                        endpoint.capacities().heapBytes() * 3 / 8,
-                                        endpoint.heap().computeLimitBytes(HeapBudget.Holder.REPLAY_JOBS)));
+        collectingJobsByKey.values().removeIf(job -> !job.isCollecting());
+        RunningJob job = collectingJobsByKey.get(start.shareKey());
+        long addedBytes = start.expectedBytes() + (job == null ? RunningJob.estimateInputBytes(endpoint) : 0);
+        if (!start.tasks().stream().allMatch(programs::canRunTask) || !(start.isRequired() || hasMemory(addedBytes))) {
+            return null;
+        }
+        endWarmUp();
+        restartIdleTimer();
+        if (job != null) {
+            job.addPart(part);
+            return job;
+        }
+        job = new RunningJob(resources, new JobInput(_ -> true), WorkMeter.Purpose.RECOMPUTATION);
+        job.addPart(part);
+        jobs.add(job);
+        if (start.shareKey() == JobMessage.Start.NOT_SHARED) {
+            job.startTasks();
+        } else {
+            collectingJobsByKey.put(start.shareKey(), job);
+            // The farthest owner may first have to connect.
+            endpoint.scheduler().schedule(2 * endpoint.timeouts().retryIntervalNanos(), job::startTasks);
+        }
+        return job;
+    }
+
+    private boolean hasMemory(long addedBytes) {
+        return jobs.isEmpty()
+                || jobs.stream().mapToLong(RunningJob::estimateBytes).sum() + addedBytes
+                        <= Math.min(
+                                endpoint.capacities().heapBytes() * 3 / 8,
+                                endpoint.heap().computeLimitBytes(HeapBudget.Holder.REPLAY_JOBS));
     }
 
     private void releaseIdlePrograms() {
         jobs.removeIf(RunningJob::isClosed);
-        if (jobs.isEmpty() && (warmUpJob == null || warmUpJob.isComplete() || warmUpJob.isClosed())) {
+        if (jobs.isEmpty() && (warmUpJob == null || !warmUpJob.hasTasks())) {
             endWarmUp();
+            collectingJobsByKey.clear();
             programs.clearFactories();
         } else {
             restartIdleTimer();
@@ -107,45 +126,48 @@ final class ReplayWorker {
     }
 
     private final class JobHandler implements SessionHandler {
+        private @Nullable JobPart part;
+
+        /** Null if {@link #part} was refused. */
         private @Nullable RunningJob job;
 
         @Override
         public void onMessage(Session session, WireReader message) {
             switch (JobMessage.read(message)) {
                 case JobMessage.Start start
-                when job == null && canRunJob(start) -> {
-                    endWarmUp();
-                    job = new RunningJob(
-                            endpoint,
-                            input,
-                            meter,
-                            programs,
-                            new JobClient.Remote(session),
-                            start,
-                            new JobInput(_ -> true),
-                            ReplayWorker.this::computeThreadLimit,
-                            WorkMeter.Purpose.RECOMPUTATION);
-                    restartIdleTimer();
-                    jobs.add(job);
+                when part == null -> {
+                    part = new JobPart(new JobClient.Remote(session), start);
+                    job = tryAcceptPart(part, start);
+                    if (job == null) {
+                        part.refusePart();
+                    }
                 }
-                case JobMessage.Start _ -> session.send(new JobMessage.Refusal()::write);
-                case JobMessage.Credit credit when job != null -> job.setByteLimit(credit.byteLimit());
+                case JobMessage.Start _ -> throw message.createError("the session already has a job");
+                case JobMessage.Credit credit
+                when part != null -> {
+                    part.setByteLimit(credit.byteLimit());
+                    resumeJob();
+                }
                 case null, default -> {}
             }
         }
 
         @Override
         public void onWritable(Session session) {
-            if (job != null) {
-                job.resumeJob();
-            }
+            resumeJob();
         }
 
         @Override
         public void onClose(Session session) {
-            if (job != null) {
-                job.close();
-                jobs.remove(job);
+            if (part != null) {
+                part.close();
+                resumeJob();
+            }
+        }
+
+        private void resumeJob() {
+            if (job != null && !job.isClosed()) {
+                job.resumeJob();
             }
         }
     }

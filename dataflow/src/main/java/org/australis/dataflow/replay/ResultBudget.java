@@ -15,7 +15,7 @@ final class ResultBudget {
     private static final int REACHED_DIVISOR = 32;
 
     /** The later jobs share this fraction, or what the heap budget leaves. */
-    private static final int PREFETCH_DIVISOR = 12;
+    private static final int PREFETCH_DIVISOR = 6;
 
     /** The window of a later job whose output is expected to be small, or is unknown. */
     private static final int MIN_WINDOW_DIVISOR = 1024;
@@ -58,7 +58,7 @@ final class ResultBudget {
                 long reservedBytes = job.countReservedBytes();
                 long expectedBytes = job.countBufferedBytes() + (long) (outputRate * job.findRemainingDuration());
                 long windowBytes = Math.clamp(
-                        expectedBytes + expectedBytes / 4,
+                        expectedBytes + expectedBytes / 8,
                         heap.getHeapBytes() / MIN_WINDOW_DIVISOR,
                         heap.getHeapBytes() / REACHED_DIVISOR);
                 job.updateSession(Math.min(windowBytes, reservedBytes + Math.max(0, freeBytes)));

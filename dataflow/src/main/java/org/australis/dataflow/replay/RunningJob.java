@@ -1,14 +1,15 @@
 package org.australis.dataflow.replay;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.core.io.Futures;
 import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Scheduler;
@@ -22,8 +23,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A worker's end of one job. It reads the input in steps, and runs each step for all tasks on threads of low priority. It pauses
- * while too much of its output waits for credit.
+ * A worker's end of one pass over the input, for the {@link JobPart}s of one or several owners. It reads the input in steps, and runs each
+ * step for all tasks on threads of low priority. It pauses while too much of its output waits for credit.
+ *
+ * <p>Invariants: a task's output does not depend on the other tasks, which share only the immutable rows of a step. A part whose owner gives
+ * no credit delays the others by at most two calls of {@link #checkProgress}.
  */
 final class RunningJob {
     private static final Logger LOG = LoggerFactory.getLogger(RunningJob.class);
@@ -33,7 +37,15 @@ final class RunningJob {
 
     private static final long HEAP_BYTES_PER_THREAD = 48 << 20;
 
+    /** The expected size of the buffered input, in multiples of {@code Capacities.creditBytes}, which is the window of one source. */
+    private static final int INPUT_CREDIT_COUNT = 16;
+
+    /** What all jobs of a worker use. {@code threadLimit} returns the most threads for a job's next step. */
+    record Resources(
+            Endpoint endpoint, CommittedInput input, WorkMeter meter, JobPrograms programs, IntSupplier threadLimit) {}
+
     private enum State {
+        COLLECTING,
         STARTING,
         PAUSED,
         READING,
@@ -42,57 +54,35 @@ final class RunningJob {
     }
 
     private final Endpoint endpoint;
-    private final WorkMeter meter;
-    private final JobClient client;
-    private final JobOutbox outbox;
+    private final Resources resources;
     private final JobInput input;
-    private final IntSupplier threadLimit;
     private final WorkMeter.Purpose purpose;
-
-    /** The tasks that have further messages, by their index. */
-    private final Map<Integer, RunningTask> tasks = new LinkedHashMap<>();
-
+    private final List<JobPart> parts = new ArrayList<>();
     private final Scheduler.Timer timer;
-    private final long expectedBytes;
     private final HeapBudget.Account account;
-    private State state = State.STARTING;
+    private final Map<State, Long> durationsByState = new EnumMap<>(State.class);
+    private State state = State.COLLECTING;
 
-    /** Null while the job is {@code STARTING}. */
+    /** Null before the first {@code PAUSED}, and after the last step. */
     private @Nullable CommittedReader reader;
 
     /** Whether no step has ended since the last call of {@link #checkProgress}. */
     private boolean isSliceDue = true;
 
-    private long peakBytes;
+    private long peakInputBytes;
     private long inputRowCount;
     private long stepCount;
     private long stateStartNanos;
-    private final Map<State, Long> durationsByState = new EnumMap<>(State.class);
 
-    /** {@code threadLimit} returns the most threads for the next step. */
-    RunningJob(
-            Endpoint endpoint,
-            CommittedInput committedInput,
-            WorkMeter meter,
-            JobPrograms programs,
-            JobClient client,
-            JobMessage.Start start,
-            JobInput input,
-            IntSupplier threadLimit,
-            WorkMeter.Purpose purpose) {
-        this.endpoint = endpoint;
-        this.meter = meter;
-        this.client = client;
+    RunningJob(Resources resources, JobInput input, WorkMeter.Purpose purpose) {
+        endpoint = resources.endpoint();
+        this.resources = resources;
         this.input = input;
-        this.threadLimit = threadLimit;
         this.purpose = purpose;
-        outbox = new JobOutbox(client);
         stateStartNanos = endpoint.monotonicNanos();
-        expectedBytes = start.expectedBytes();
         account = endpoint.heap().openAccount(HeapBudget.Holder.REPLAY_JOBS);
         timer = endpoint.scheduler()
                 .scheduleRepeatedly(endpoint.timeouts().sessionTimeoutNanos() / 4, this::checkProgress);
-        scheduleNextTask(start.tasks(), programs, committedInput);
     }
 
     static int findMaxThreadCount(Endpoint endpoint) {
@@ -102,126 +92,176 @@ final class RunningJob {
                 endpoint.scheduler().getCoreCount());
     }
 
+    /** Returns the memory that a job reserves for its input before its first step. */
+    static long estimateInputBytes(Endpoint endpoint) {
+        return Math.min(
+                endpoint.capacities().heapBytes() / 12,
+                (long) INPUT_CREDIT_COUNT * endpoint.capacities().creditBytes());
+    }
+
+    /** Call it only before {@link #startTasks}. */
+    void addPart(JobPart part) {
+        if (state != State.COLLECTING) {
+            throw new IllegalStateException("a job in the state " + state + " cannot get a further part");
+        }
+        parts.add(part);
+    }
+
+    void startTasks() {
+        if (state == State.COLLECTING) {
+            setState(State.STARTING);
+            scheduleNextTask();
+        }
+    }
+
     /** Returns the memory that the job has or may soon have. */
     long estimateBytes() {
-        return tasks.isEmpty() && state != State.STARTING
-                ? outbox.getQueuedBytes()
-                : Math.max(expectedBytes, peakBytes);
+        long inputBytes = stepCount == 0 ? estimateInputBytes(endpoint) : peakInputBytes;
+        return (hasTasks() ? inputBytes : 0)
+                + parts.stream().mapToLong(JobPart::estimateBytes).sum();
     }
 
-    void setByteLimit(long byteLimit) {
-        outbox.setByteLimit(byteLimit);
-        resumeJob();
-    }
-
+    /** Call it after a part has got credit or has been closed. */
     void resumeJob() {
-        outbox.sendMessages();
-        if (isComplete()) {
-            client.onCompletion();
+        parts.removeIf(JobPart::isClosed);
+        if (parts.isEmpty()) {
+            close();
+            return;
         }
-        if (state == State.PAUSED) {
-            account.setBytes(countAllocatedBytes() + getReader().countBufferedBytes());
+        parts.forEach(JobPart::sendMessages);
+        if (state != State.PAUSED) {
+            return;
         }
-        if (state == State.PAUSED && !tasks.isEmpty() && outbox.getQueuedBytes() < getHeapBytes() / 8) {
+        if (reader != null && !hasTasks()) {
+            finishPass(reader);
+        }
+        account.setBytes(countAllocatedBytes() + (reader == null ? 0 : reader.countBufferedBytes()));
+        if (reader != null && !isOutputFull()) {
             setState(State.READING);
-            Futures.addCallbacks(getReader().readStep(), this::runStep, error -> {
-                LOG.debug("Ending a job of {}: {}", client.getName(), error.getMessage());
+            Futures.addCallbacks(reader.readStep(), this::runStep, error -> {
+                LOG.debug("Ending a job of {}: {}", listClientNames(), error.getMessage());
                 close();
             });
         }
+    }
+
+    boolean isCollecting() {
+        return state == State.COLLECTING;
     }
 
     boolean isComputing() {
         return state == State.COMPUTING;
     }
 
-    /** Returns whether the job has no further message, although its client has not closed it. */
-    boolean isComplete() {
-        return state == State.PAUSED && tasks.isEmpty() && outbox.isEmpty();
-    }
-
     boolean isClosed() {
         return state == State.CLOSED;
     }
 
+    boolean hasTasks() {
+        return parts.stream().anyMatch(JobPart::hasTasks);
+    }
+
     void close() {
         setState(State.CLOSED);
-        tasks.values().forEach(task -> task.cancelSlowStep(Long.MAX_VALUE));
-        tasks.clear();
         account.setBytes(0);
         timer.cancel();
         if (reader != null) {
             reader.close();
         }
-        client.close();
+        List<JobPart> closedParts = List.copyOf(parts);
+        parts.clear();
+        closedParts.forEach(JobPart::close);
     }
 
     /**
-     * A node's first task of a query compiles its conditions and matches all streams. A job can have dozens, so each starts in a background
+     * A node's first task of a query compiles its conditions and matches all streams. A job can have hundreds, so each starts in a background
      * task of its own, and live rows pass between them.
      */
-    private void scheduleNextTask(List<ReplayTask> allTasks, JobPrograms programs, CommittedInput committedInput) {
-        if (tasks.size() == allTasks.size()) {
-            reader = input.openReader(committedInput);
-            setState(State.PAUSED);
-            resumeJob();
-            return;
-        }
-        ReplayTask task = allTasks.get(tasks.size());
+    private void scheduleNextTask() {
         // Like the frames that request it, the start of a job precedes the steps over backlog.
         endpoint.scheduler().executeInBackground(Timestamps.BEGINNING, () -> {
-            try {
-                // The catalog may have changed since the job was accepted.
-                if (isClosed() || !programs.canRunTask(task)) {
-                    close();
-                    return;
-                }
-                tasks.put(tasks.size(), new RunningTask(endpoint.environment().clock(), programs, task, input));
-                scheduleNextTask(allTasks, programs, committedInput);
-            } catch (RuntimeException exception) {
-                LOG.warn("Cannot start a job of {}", client.getName(), exception);
-                close();
+            JobPart part = parts.stream()
+                    .filter(candidate -> candidate.findUnstartedTask() != null)
+                    .findFirst()
+                    .orElse(null);
+            if (part != null) {
+                startNextTask(part);
+                scheduleNextTask();
+            } else if (!isClosed()) {
+                openReader();
             }
         });
     }
 
-    private CommittedReader getReader() {
-        return Objects.requireNonNull(reader);
+    private void startNextTask(JobPart part) {
+        ReplayTask task = Objects.requireNonNull(part.findUnstartedTask());
+        try {
+            // The catalog may have changed since the job was accepted.
+            if (resources.programs().canRunTask(task)) {
+                part.addTask(new RunningTask(endpoint.environment().clock(), resources.programs(), task, input));
+            } else {
+                part.close();
+            }
+        } catch (RuntimeException exception) {
+            LOG.warn("Cannot start a job of {}", part.getClientName(), exception);
+            part.close();
+        }
     }
 
-    /** One expensive task must not delay the others for long. */
-    private void checkProgress() {
-        tasks.values()
-                .forEach(task -> task.cancelSlowStep(
-                        endpoint.monotonicNanos() - 10 * endpoint.timeouts().sessionTimeoutNanos()));
-        if (outbox.isEmpty()) {
-            client.sendMessage(new JobMessage.Heartbeat(!isSliceDue || state == State.COMPUTING));
+    private void openReader() {
+        try {
+            reader = hasTasks() ? input.openReader(resources.input()) : null;
+        } catch (RuntimeException exception) {
+            LOG.warn("Cannot start a job of {}", listClientNames(), exception);
+            close();
+            return;
         }
+        setState(State.PAUSED);
+        resumeJob();
+    }
+
+    /** Neither one expensive task nor one owner without credit may delay the others for long. */
+    private void checkProgress() {
+        long minStartNanos =
+                endpoint.monotonicNanos() - 10 * endpoint.timeouts().sessionTimeoutNanos();
+        streamTasks().forEach(task -> task.cancelSlowStep(minStartNanos));
+        parts.forEach(part -> part.sendHeartbeat(!isSliceDue || state == State.COMPUTING));
+        boolean isStalled = isSliceDue && state == State.PAUSED && isOutputFull();
         isSliceDue = true;
+        if (isStalled && parts.stream().anyMatch(part -> part.hasTasks() && part.getQueuedBytes() == 0)) {
+            parts.stream()
+                    .max(Comparator.comparingLong(JobPart::getQueuedBytes))
+                    .orElseThrow()
+                    .refusePart();
+            resumeJob();
+        }
     }
 
     private void runStep(CommittedReader.Step rows) {
         setState(State.COMPUTING);
         inputRowCount += rows.countRows();
         JobStep step = new JobStep(input, rows, getHeapBytes() * 3 / 8 - countAllocatedBytes(), account);
-        List<RunningTask> runningTasks = List.copyOf(tasks.values());
-        List<WorkMeter.Step> work = runningTasks.stream()
-                .map(task -> task.describeStep(step, purpose))
-                .toList();
+        List<RunningTask> tasks = streamTasks().toList();
+        long rowCount = 0;
+        for (RunningTask task : tasks) {
+            WorkMeter.Step work = task.describeStep(step, purpose);
+            resources.meter().recordStep(work);
+            rowCount += work.rowCount();
+        }
         int threadCount = Math.clamp(
-                work.stream().mapToLong(WorkMeter.Step::rowCount).sum()
-                        / STEPS_PER_THREAD
-                        / endpoint.capacities().stepRowCount(),
+                rowCount / STEPS_PER_THREAD / endpoint.capacities().stepRowCount(),
                 1,
-                Math.min(runningTasks.size(), threadLimit.getAsInt()));
+                Math.clamp(tasks.size(), 1, resources.threadLimit().getAsInt()));
+        AtomicInteger nextIndex = new AtomicInteger();
         List<CompletableFuture<Boolean>> results = new ArrayList<>();
         for (int thread = 0; thread < threadCount; thread++) {
-            int[] indexes = IntStream.iterate(
-                            thread, index -> index < runningTasks.size(), index -> index + threadCount)
-                    .toArray();
-            IntStream.of(indexes).forEach(index -> meter.recordStep(work.get(index)));
             results.add(endpoint.scheduler().runOnWorker(true, () -> {
-                IntStream.of(indexes).forEach(index -> runningTasks.get(index).runStep(step));
+                if (threadCount > 1) {
+                    step.decodeRemainingSources();
+                }
+                for (int index; (index = nextIndex.getAndIncrement()) < tasks.size(); ) {
+                    tasks.get(index).runStep(step);
+                }
                 return true;
             }));
         }
@@ -236,34 +276,24 @@ final class RunningJob {
         }
         setState(State.PAUSED);
         stepCount++;
-        peakBytes =
-                Math.max(peakBytes, countAllocatedBytes() + getReader().countBufferedBytes() + step.getDecodedBytes());
-        isSliceDue |=
-                tasks.values().stream().mapToLong(RunningTask::getOutputBytes).sum() > getHeapBytes() / 32;
-        tasks.forEach((index, task) -> {
-            if (task.getFailureReason() != null) {
-                outbox.addMessage(new JobMessage.TaskFailure(index, task.getFailureReason()));
-            } else if (isSliceDue
-                    || !task.isRunning()
-                    || task.getOutputRowCount() >= endpoint.capacities().stepRowCount() / 2) {
-                ReplaySlice slice = task.takeSlice();
-                if (slice != null) {
-                    outbox.addMessage(new JobMessage.Output(index, slice, peakBytes, inputRowCount));
-                }
-            }
-        });
+        peakInputBytes =
+                Math.max(peakInputBytes, Objects.requireNonNull(reader).countBufferedBytes() + step.getDecodedBytes());
+        isSliceDue |= streamTasks().mapToLong(RunningTask::getOutputBytes).sum() > getHeapBytes() / 32;
+        long minRowCount = isSliceDue ? 0 : endpoint.capacities().stepRowCount() / 2;
+        parts.forEach(part -> part.collectOutput(minRowCount, inputRowCount));
         isSliceDue = false;
-        tasks.values().removeIf(task -> !task.isRunning());
-        if (tasks.isEmpty()) {
-            LOG.debug(
-                    "Computed {} steps with {} rows for {}; nanoseconds by state: {}",
-                    stepCount,
-                    inputRowCount,
-                    client.getName(),
-                    durationsByState);
-            getReader().close();
-        }
         resumeJob();
+    }
+
+    private void finishPass(CommittedReader finishedReader) {
+        LOG.debug(
+                "Computed {} steps with {} rows for {}; nanoseconds by state: {}",
+                stepCount,
+                inputRowCount,
+                listClientNames(),
+                durationsByState);
+        finishedReader.close();
+        reader = null;
     }
 
     private void setState(State newState) {
@@ -273,11 +303,20 @@ final class RunningJob {
         state = newState;
     }
 
+    private boolean isOutputFull() {
+        return parts.stream().mapToLong(JobPart::getQueuedBytes).sum() >= getHeapBytes() / 8;
+    }
+
+    private Stream<RunningTask> streamTasks() {
+        return parts.stream().flatMap(part -> part.getTasks().stream());
+    }
+
+    private List<String> listClientNames() {
+        return parts.stream().map(JobPart::getClientName).toList();
+    }
+
     private long countAllocatedBytes() {
-        return outbox.getQueuedBytes()
-                + tasks.values().stream()
-                        .mapToLong(RunningTask::getAllocatedBytes)
-                        .sum();
+        return parts.stream().mapToLong(JobPart::countAllocatedBytes).sum();
     }
 
     private long getHeapBytes() {

@@ -41,31 +41,61 @@ final class WorkerDirectory {
         pool = null;
     }
 
-    /**
-     * Returns the worker that occurs least often in {@code busyNodes}, or null if all are suspended or occur {@code maxJobCount} times. It is
-     * in this node's region or in {@code inputRegions}, which are reachable whenever the job can run, unless those have no worker.
-     */
+    /** Returns the worker that occurs least often in {@code busyNodes}, or null if all are suspended or occur {@code maxJobCount} times. */
     @Nullable
     String findWorker(Set<String> inputRegions, Collection<String> busyNodes, int maxJobCount) {
-        retryNanosByNode.values().removeIf(retryNanos -> retryNanos <= endpoint.monotonicNanos());
+        List<ClusterConfig.Node> workers =
+                listWorkers(worker -> inputRegions.contains(worker.region()) || isInOwnRegion(worker));
+        // Owners that start together begin with different workers.
+        Collections.shuffle(workers, new SplittableRandom(endpoint.name().hashCode()));
+        workers.sort(Comparator.comparing(this::hasLiveWork)
+                .thenComparingInt(worker -> Collections.frequency(busyNodes, worker.name()))
+                .thenComparing(worker -> !worker.name().equals(endpoint.name()))
+                .thenComparing(worker -> !isInOwnRegion(worker)));
+        return findFirstAvailable(workers, busyNodes, maxJobCount);
+    }
+
+    /** Like {@link #findWorker}, in an order that is equal for all owners. Successive cells begin with successive workers. */
+    @Nullable
+    String findCellWorker(JobCell cell, Collection<String> busyNodes, int maxJobCount) {
+        List<ClusterConfig.Node> workers = new ArrayList<>();
+        for (boolean isLive : List.of(false, true)) {
+            List<ClusterConfig.Node> group =
+                    listWorkers(worker -> cell.regions().contains(worker.region()));
+            group.removeIf(worker -> hasLiveWork(worker) != isLive);
+            Collections.rotate(group, -Math.floorMod(cell.index(), Math.max(1, group.size())));
+            workers.addAll(group);
+        }
+        return findFirstAvailable(workers, busyNodes, maxJobCount);
+    }
+
+    /** Returns whether more nodes have heads than the replicas of one, so that several may own jobs at the same time. */
+    boolean hasSeveralOwners() {
+        return getPool().headNodes().size() > 2;
+    }
+
+    /** The regions of a job's input and owner are reachable whenever it can run, so other workers are a last resort. */
+    private List<ClusterConfig.Node> listWorkers(Predicate<ClusterConfig.Node> isNear) {
         List<ClusterConfig.Node> workers = new ArrayList<>(getPool().workers());
-        Predicate<ClusterConfig.Node> isNear =
-                worker -> inputRegions.contains(worker.region()) || isInOwnRegion(worker);
         if (workers.stream().anyMatch(isNear)) {
             workers.removeIf(isNear.negate());
         }
-        // Owners that start together begin with different workers.
-        Collections.shuffle(workers, new SplittableRandom(endpoint.name().hashCode()));
+        return workers;
+    }
+
+    private @Nullable String findFirstAvailable(
+            List<ClusterConfig.Node> workers, Collection<String> busyNodes, int maxJobCount) {
+        retryNanosByNode.values().removeIf(retryNanos -> retryNanos <= endpoint.monotonicNanos());
         return workers.stream()
-                .filter(worker -> !retryNanosByNode.containsKey(worker.name())
-                        && Collections.frequency(busyNodes, worker.name()) < maxJobCount)
-                .min(Comparator.<ClusterConfig.Node, Boolean>comparing(
-                                worker -> getPool().liveNodes().contains(worker.name()))
-                        .thenComparingInt(worker -> Collections.frequency(busyNodes, worker.name()))
-                        .thenComparing(worker -> !worker.name().equals(endpoint.name()))
-                        .thenComparing(worker -> !isInOwnRegion(worker)))
                 .map(ClusterConfig.Node::name)
+                .filter(name ->
+                        !retryNanosByNode.containsKey(name) && Collections.frequency(busyNodes, name) < maxJobCount)
+                .findFirst()
                 .orElse(null);
+    }
+
+    private boolean hasLiveWork(ClusterConfig.Node worker) {
+        return getPool().liveNodes().contains(worker.name());
     }
 
     void suspendWorker(String node, long durationNanos) {

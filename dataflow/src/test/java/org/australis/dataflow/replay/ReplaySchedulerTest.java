@@ -43,6 +43,11 @@ class ReplaySchedulerTest {
         }
 
         @Override
+        public long findBacklogEnd() {
+            return findReplayLimit();
+        }
+
+        @Override
         public long findMinJobDuration() {
             return 0;
         }

@@ -69,7 +69,9 @@ class ReplayWorkerTest implements SessionHandler {
     @Override
     public void onOpen(Session session) {
         ReplayTask task = new ReplayTask(QUERY_ID, List.of(new ReplayTask.Scan(0, 0, 0)), null, 0, SECOND);
-        session.send(new JobMessage.Start(Collections.nCopies(TASK_COUNT, task), 0, true)::write);
+        session.send(
+                new JobMessage.Start(Collections.nCopies(TASK_COUNT, task), 0, true, JobMessage.Start.NOT_SHARED)
+                        ::write);
     }
 
     @Override

@@ -4,7 +4,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
@@ -30,6 +33,13 @@ final class BacklogTransfer {
     /** After a block that compression has not shortened, it is tried on only one in this many. */
     private static final int COMPRESSION_PROBE_PERIOD = 64;
 
+    /** What the next block waits for. The log has their frequencies, which show what to enlarge. */
+    private enum Limit {
+        READ,
+        CONNECTIONS,
+        BACKUP_SYNC
+    }
+
     private record ReadyBlock(PeerMessage.Block message, long endIndex, byte[] buffer) {}
 
     private final Replica replica;
@@ -47,6 +57,8 @@ final class BacklogTransfer {
 
     private final Deque<EntryRange> unacknowledgedRanges = new ArrayDeque<>();
     private final Deque<ReadyBlock> readyBlocks = new ArrayDeque<>();
+    private final Map<Limit, Integer> heartbeatCountsByLimit = new EnumMap<>(Limit.class);
+    private final IntSummaryStatistics stripeCounts = new IntSummaryStatistics();
     private long nextIndex;
     private long endIndex;
     private long acknowledgedIndex;
@@ -102,6 +114,8 @@ final class BacklogTransfer {
      * bottleneck. Call it once per heartbeat interval.
      */
     void adjustStripes(long liveQueueNanos) {
+        heartbeatCountsByLimit.merge(findLimit(), 1, Integer::sum);
+        stripeCounts.accept(activeStripeCount);
         if (liveQueueNanos > replica.endpoint.timeouts().heartbeatIntervalNanos() / 2) {
             if (++delayedHeartbeatCount >= CONGESTED_HEARTBEAT_COUNT) {
                 activeStripeCount = Math.max(1, activeStripeCount / 2);
@@ -119,11 +133,13 @@ final class BacklogTransfer {
 
     void close() {
         LOG.info(
-                "Transferred {} bytes of {} to {} in {} ms",
+                "Transferred {} bytes of {} to {} in {} ms, on {} connections on average; heartbeats by limit: {}",
                 totalBytes - unacknowledgedBytes,
                 replica.getEntry().id(),
                 backupName,
-                (replica.endpoint.monotonicNanos() - startNanos) / Timestamps.MILLISECOND);
+                (replica.endpoint.monotonicNanos() - startNanos) / Timestamps.MILLISECOND,
+                Math.max(1, Math.round(stripeCounts.getAverage())),
+                heartbeatCountsByLimit);
         closed = true;
         memory.close();
         stripes.forEach(stripe -> stripe.session.close());
@@ -132,6 +148,13 @@ final class BacklogTransfer {
     /** Call it when the round's session has credit again. */
     void onWritable() {
         task.scheduleSteps();
+    }
+
+    private Limit findLimit() {
+        if (!readyBlocks.isEmpty()) {
+            return Limit.CONNECTIONS;
+        }
+        return isRangeRead() || unacknowledgedBytes >= memory.computeWindowBytes() ? Limit.BACKUP_SYNC : Limit.READ;
     }
 
     private boolean runStep() {
