@@ -270,6 +270,7 @@ class RunVerifierTest {
                 Duration.ofSeconds(5),
                 List.of(),
                 Duration.ZERO,
+                null,
                 null);
         Span faultSpan = scenario == Scenario.HEALTHY
                 ? new Span(INPUT.getEndTime(), INPUT.getEndTime())
