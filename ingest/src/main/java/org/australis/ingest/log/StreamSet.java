@@ -281,7 +281,10 @@ public final class StreamSet {
     @Override
     public String toString() {
         StringJoiner text = new StringJoiner(", ", "{", "}");
-        stream().forEach(index -> text.add(Integer.toString(index)));
+        for (int start = nextSetBit(0), end; start >= 0; start = nextSetBit(end)) {
+            end = nextClearBit(start);
+            text.add(end == start + 1 ? Integer.toString(start) : start + " to " + (end - 1));
+        }
         return text.toString();
     }
 

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of an {@link EntryLog} through a cache of decoded batches. */
 final class RowLog {
+    /** Decoding such an entry costs less than reading it again for the next span that overlaps it. */
+    private static final int MAX_SMALL_ENTRY_BYTES = 4 << 10;
+
     private static final long CACHE_BYTES = 8 << 20;
     private static final long IDLE_TIMEOUT_NANOS = 1500 * Timestamps.MILLISECOND;
 
@@ -48,11 +51,13 @@ final class RowLog {
         log.close();
     }
 
-    /** Adds the rows of an entry to {@code collector}, which decodes them later unless they are cached. */
+    /** Adds the rows of an entry to {@code collector}, which decodes them later unless they are cached or small. */
     void collectRows(long index, LogEntry.Segment segment, SpanCollector collector) {
         BatchRanges cachedRows = batchesByIndex.findBatch(index);
         if (cachedRows != null) {
             collector.addSegmentLater(segment, cachedRows);
+        } else if (log.findRange(index, index + 1, 0).byteCount() <= MAX_SMALL_ENTRY_BYTES) {
+            collector.addSegmentLater(segment, readRows(index));
         } else {
             collector.deferEntry(segment, log.readEntry(index));
         }

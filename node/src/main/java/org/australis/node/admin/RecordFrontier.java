@@ -1,10 +1,7 @@
 package org.australis.node.admin;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.QueryEntry;
@@ -27,14 +24,13 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
     /**
      * {@code versions} is oldest first, and {@code fragments} may include those of other queries.
      *
-     * @param confirmedFrontiers the committed frontiers that are no mere lower bounds, by table, region and stream
      * @param reachableNodes the nodes that have answered, or none if {@code snapshot} may lack replicas or ingest members
      */
     static RecordFrontier computeFrontier(
             CatalogSnapshot snapshot,
             List<QueryEntry> versions,
             List<FragmentStatus> fragments,
-            Map<List<String>, Long> confirmedFrontiers,
+            ConfirmedFrontiers confirmedFrontiers,
             Set<String> reachableNodes) {
         for (QueryEntry version : versions) {
             // A replaced version of a running query is marked as dropped once its record is complete.
@@ -71,13 +67,15 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
 
     /** A version that loses its state before it has all input is marked as dropped too, and a repair then waits for that input. */
     private static long findRepairInputEnd(
-            CatalogSnapshot snapshot, QueryEntry version, Map<List<String>, Long> confirmedFrontiers) {
+            CatalogSnapshot snapshot, QueryEntry version, ConfirmedFrontiers confirmedFrontiers) {
         return version.listRepairs(snapshot).stream()
                 .filter(repair -> !repair.dropped()
                         && repair.span().to() == version.span().to())
-                .flatMapToLong(repair -> streamKeys(QueryStreams.find(snapshot, repair), repair)
-                        .mapToLong(key ->
-                                Math.max(repair.span().from(), confirmedFrontiers.getOrDefault(key, Timestamps.END))))
+                .mapToLong(repair -> Math.max(
+                        repair.span().from(),
+                        confirmedFrontiers
+                                .summarizeStreams(repair, QueryStreams.find(snapshot, repair))
+                                .minFrontier()))
                 .reduce(Timestamps.END, Math::min);
     }
 
@@ -120,7 +118,7 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
             CatalogSnapshot snapshot,
             QueryEntry version,
             List<FragmentStatus> outputs,
-            Map<List<String>, Long> confirmedFrontiers,
+            ConfirmedFrontiers confirmedFrontiers,
             long time) {
         if (areAllFinal(version, outputs)) {
             return true;
@@ -150,7 +148,7 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
 
     /** Returns whether a replica that has not answered, and may run beyond a split, cannot have passed {@code outputs}. */
     private static boolean includesSilentOutput(
-            CatalogSnapshot snapshot, QueryEntry version, Map<List<String>, Long> confirmedFrontiers, long time) {
+            CatalogSnapshot snapshot, QueryEntry version, ConfirmedFrontiers confirmedFrontiers, long time) {
         VersionState.Draining drain = version.findDrain();
         return time >= QueryFailures.read(snapshot, version).findRecordEnd()
                 || (drain != null && drain.isEndFinal() && time >= drain.end())
@@ -161,10 +159,11 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
             CatalogSnapshot snapshot,
             QueryEntry version,
             List<FragmentStatus> outputs,
-            Map<List<String>, Long> confirmedFrontiers) {
+            ConfirmedFrontiers confirmedFrontiers) {
         return !areAllFinal(version, outputs)
-                        && streamKeys(QueryStreams.find(snapshot, version), version)
-                                .allMatch(confirmedFrontiers::containsKey)
+                        && confirmedFrontiers
+                                .summarizeStreams(version, QueryStreams.find(snapshot, version))
+                                .isComplete()
                 ? outputs.stream()
                         .filter(output -> output.state() == FeedState.STABLE)
                         .map(FragmentStatus::node)
@@ -174,18 +173,9 @@ record RecordFrontier(long time, boolean isKnown, String failure, List<String> l
 
     /** Stable output never passes the committed frontier of a stream that it reads. */
     private static boolean hasReachedInput(
-            CatalogSnapshot snapshot, QueryEntry version, Map<List<String>, Long> confirmedFrontiers, long time) {
+            CatalogSnapshot snapshot, QueryEntry version, ConfirmedFrontiers confirmedFrontiers, long time) {
         QueryStreams readStreams = QueryStreams.find(snapshot, version);
         return readStreams.awaitsFirstStream()
-                || streamKeys(readStreams, version)
-                        .anyMatch(key -> confirmedFrontiers.getOrDefault(key, Timestamps.END) <= time);
-    }
-
-    private static Stream<List<String>> streamKeys(QueryStreams readStreams, QueryEntry version) {
-        return IntStream.range(0, version.scans().size())
-                .boxed()
-                .flatMap(scan -> readStreams.scans().get(scan).streams().stream()
-                        .map(stream ->
-                                List.of(version.plan().scans().get(scan).table(), stream.region(), stream.name())));
+                || confirmedFrontiers.summarizeStreams(version, readStreams).minFrontier() <= time;
     }
 }

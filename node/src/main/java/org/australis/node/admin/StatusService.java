@@ -228,13 +228,13 @@ public final class StatusService {
                     .flatMap(table -> table.streams().stream())
                     .toList();
             // Without the catalog, an evicted member may have answered.
-            Map<List<String>, Long> confirmedFrontiers = tableStatuses.stream()
+            ConfirmedFrontiers confirmedFrontiers = new ConfirmedFrontiers(tableStatuses.stream()
                     .filter(_ -> catalog.isAvailable())
                     .flatMap(table -> table.confirmedStreams().stream())
                     .collect(Collectors.toMap(
                             stream -> List.of(stream.table(), stream.region(), stream.name()),
                             StreamStatus::committedFrontier,
-                            Math::max));
+                            Math::max)));
             Set<String> reachableNodes = nodeStatuses.stream()
                     .filter(node -> node.reachable() && catalog.isAvailable())
                     .map(NodeStatus::name)

@@ -22,7 +22,6 @@ import org.australis.protocol.feed.FeedState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordFrontierTest {
     @ParameterizedTest
@@ -45,7 +44,7 @@ class RecordFrontierTest {
                 snapshot,
                 List.of(query),
                 List.of(survivor),
-                Map.of(List.of("events", "r01", "1"), survivor.stableFrontier() + lagNanos),
+                new ConfirmedFrontiers(Map.of(List.of("events", "r01", "1"), survivor.stableFrontier() + lagNanos)),
                 Set.of(node));
 
         assertThat(frontier.isKnown()).isEqualTo(isKnown);
@@ -72,7 +71,7 @@ class RecordFrontierTest {
                 draft.getSnapshot(),
                 query.listVersions(draft.getSnapshot()),
                 List.of(),
-                Map.of(List.of("events", "r01", "1"), inputSecond * SECOND),
+                new ConfirmedFrontiers(Map.of(List.of("events", "r01", "1"), inputSecond * SECOND)),
                 Set.of());
 
         assertThat(frontier.time()).isEqualTo(expectedSecond * SECOND);
@@ -80,7 +79,6 @@ class RecordFrontierTest {
 
     /** A status computes this for each query, on the event loop. */
     @Test
-    @ExpectedToFail(value = "N994", withExceptions = AssertionError.class)
     void frontiersOfManyQueriesWithASilentReplicaTakeOnePassOverTheStreams() {
         int streamCount = 200;
         int queryCount = 20;
@@ -101,10 +99,11 @@ class RecordFrontierTest {
         IntStream.range(0, streamCount)
                 .forEach(index -> confirmedFrontiers.put(List.of("events", "r01", String.valueOf(index)), 0L));
         int comparisonsPerPass = comparisonCount.getAndSet(0);
+        ConfirmedFrontiers statusFrontiers = new ConfirmedFrontiers(confirmedFrontiers);
 
         for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
             var _ = RecordFrontier.computeFrontier(
-                    snapshot, List.of(query), List.of(), confirmedFrontiers, Set.of("r01-n01"));
+                    snapshot, List.of(query), List.of(), statusFrontiers, Set.of("r01-n01"));
         }
 
         assertThat(comparisonCount).hasValueLessThan(3 * comparisonsPerPass);
