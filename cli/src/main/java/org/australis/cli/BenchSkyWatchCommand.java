@@ -78,6 +78,15 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
                     "Give every query a chain in these regions, and a site_cluster query also in its own. Default: the cluster chooses.")
     List<String> queryRegions = new ArrayList<>();
 
+    @Option(
+            names = "--subscriber-regions",
+            paramLabel = "main|all",
+            description = "Where each query has a subscriber. Default: main, which is r01, the opposite region and that of a site_cluster query.")
+    RunOptions.SubscriberRegions subscriberRegions = RunOptions.SubscriberRegions.MAIN;
+
+    @Option(names = "--no-fallback", description = "Create the queries with fallback = 'off'.")
+    boolean disablesFallback;
+
     @Mixin
     NodeProcessOptions processOptions = new NodeProcessOptions();
 
@@ -322,8 +331,7 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
                 streamsPerSite,
                 processOptions.createClusterOptions(regionCount, regionNodeCount, WanProfile.RING),
                 SkyWatchWorkload.listQueries(regionCount, workload.queryPattern, workload.queryCount).stream()
-                        .map(query -> SkyWatchWorkload.placeChains(query, queryRegions))
-                        .toList(),
+                        .map(query -> SkyWatchWorkload.placeChains(query, queryRegions)).map(query -> disablesFallback ? query.disableFallback() : query).toList(), subscriberRegions,
                 ramp,
                 warmup,
                 faultDuration != null ? faultDuration : scenario.getDefaultFaultDuration(),

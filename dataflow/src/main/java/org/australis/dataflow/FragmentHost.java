@@ -1,5 +1,6 @@
 package org.australis.dataflow;
 
+import org.australis.dataflow.fallback.FallbackHost;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -61,6 +62,7 @@ public final class FragmentHost {
     private final InputService input;
     private final ReplayService replay;
     private final HeadHost heads;
+    private final FallbackHost fallbackHeads;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final ReaderLeases readerLeases;
     private final IngestFloors ingestFloors;
@@ -102,6 +104,7 @@ public final class FragmentHost {
         input = new InputService(endpoint, catalog);
         replay = new ReplayService(endpoint, input.getCommittedInput(), resources.meter(), queries);
         heads = new HeadHost(endpoint, resources, input, replay);
+        fallbackHeads = new FallbackHost(endpoint, catalog, heads, input, new FallbackHost.Replicas(this::isOverloaded, guard::isStateScarce, this::prepareForScan));
         ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
     }
 
@@ -118,6 +121,7 @@ public final class FragmentHost {
                                 endpoint.capacities().blockBytes()));
         inputServer.start();
         replay.start();
+        fallbackHeads.start();
         Futures.addCallbacks(
                 inputServer.awaitFirstSubscription(), firstScan::complete, firstScan::completeExceptionally);
         LoadMeter meter = new LoadMeter(endpoint.environment().clock());
@@ -155,6 +159,10 @@ public final class FragmentHost {
                 .filter(replica -> !replica.isClosed())
                 .map(StageReplica::getStatus)
                 .toList();
+    }
+
+    public List<ClusterStatus.FallbackStatus> listFallbackStatuses() {
+        return fallbackHeads.listStatuses();
     }
 
     public List<ScanErrors> listScanErrors() {
@@ -338,6 +346,11 @@ public final class FragmentHost {
             failures.recordFailure(
                     id, FailureEntry.Cause.ERROR, reason, Timestamps.BEGINNING, false, Timestamps.BEGINNING);
         }
+    }
+
+    private void prepareForScan() {
+        startPolling();
+        firstScan.complete(null);
     }
 
     /** A node that has never run a replica needs no frequent timer. */

@@ -65,7 +65,7 @@ final class ReplicaOutput {
                     new LiveBroadcaster(
                             endpoint,
                             Math.min(feed.getStableFrontier(), limit),
-                            isLastStage ? computeHoldNanos(endpoint.timeouts(), entry) : 0),
+                            isLastStage ? LiveBroadcaster.computeSubscriberHoldNanos(endpoint.timeouts(), entry.maxDelayNanos()) : 0),
                     limit,
                     absence.withCause(MissingInput.Cause.UNCOMMITTED),
                     entry.stages().get(id.stage()).deadlineNanos(),
@@ -220,9 +220,5 @@ final class ReplicaOutput {
         gates.forEach(DeliveryGate::close);
     }
 
-    /** A later stage needs each boundary at once. A subscriber can wait for up to two polls, within a sixth of the bound. */
-    private static long computeHoldNanos(Timeouts timeouts, QueryEntry query) {
-        long periodNanos = timeouts.retryIntervalNanos();
-        return Math.min(2, query.maxDelayNanos() / 6 / periodNanos) * periodNanos;
-    }
+    
 }

@@ -103,10 +103,7 @@ public final class ClusterNode {
                 endpoint,
                 catalog,
                 streams,
-                fragments::listStatuses,
-                fragments::listScanErrors,
-                ingest::listUnrepairedPartitions,
-                fragments::isOverloaded,
+                fragments, ingest::listUnrepairedPartitions,
                 heapUsedBytes,
                 ingest::findDiskProblem,
                 () -> describeCatalogProblem(voter));
@@ -186,6 +183,10 @@ public final class ClusterNode {
     /** Returns the status of the replicas on this node. */
     public List<ClusterStatus.FragmentStatus> listFragmentStatuses() {
         return fragments.listStatuses();
+    }
+
+    public List<ClusterStatus.FallbackStatus> listFallbackStatuses() {
+        return fragments.listFallbackStatuses();
     }
 
     private String describeCatalogProblem(@Nullable CatalogVoter voter) {

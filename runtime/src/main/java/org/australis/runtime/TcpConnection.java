@@ -1,5 +1,9 @@
 package org.australis.runtime;
 
+import io.netty.channel.ConnectTimeoutException;
+import java.net.ConnectException;
+import io.netty.handler.codec.socksx.v5.Socks5CommandStatus;
+import io.netty.handler.proxy.ProxyConnectException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -152,7 +156,18 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Transp
         if (error instanceof OutOfMemoryError || error.getCause() instanceof OutOfMemoryError) {
             loop.fail(error);
         }
-        reportClose(describeError(error));
+        if (isConnectionRefusal(error)) {
+            closeAndNotify(target -> target.onConnectionRefused(describeError(error)));
+        } else {
+            reportClose(describeError(error));
+        }
+    }
+
+    /** An unreachable host or network is another {@code SocketException}. Netty reports the status of a SOCKS proxy only as text. */
+    private static boolean isConnectionRefusal(Throwable error) {
+        return error instanceof ProxyConnectException
+                ? String.valueOf(error.getMessage()).contains(Socks5CommandStatus.CONNECTION_REFUSED.toString())
+                : error instanceof ConnectException && !(error instanceof ConnectTimeoutException);
     }
 
     @Override

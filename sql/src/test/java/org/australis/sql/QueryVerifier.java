@@ -1,5 +1,6 @@
 package org.australis.sql;
 
+import org.australis.engine.plan.PlanFusion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -109,6 +110,13 @@ final class QueryVerifier implements AutoCloseable {
                 if (placement == Placement.STAGED) {
                     assertThat(TestTables.planQuery(select, Placement.SCATTERED, parallelism))
                             .isEqualTo(plan);
+                    QueryPlan fusedPlan = PlanFusion.fuseStages(plan);
+                    verifyStructure(fusedPlan);
+                    digests.add(RowHash.computeDigest(runFromStart(fusedPlan, Timestamps.BEGINNING)));
+                    startDigests.add(RowHash.computeDigest(runFromStart(fusedPlan, start)));
+                    if (parallelism == 1 && plan.stages().size() > 1) {
+                        verifyLookbacks(fusedPlan, new QueryPlan.StageInput(false, 0), description);
+                    }
                 }
             }
         }

@@ -1,5 +1,6 @@
 package org.australis.testkit;
 
+import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -104,10 +105,18 @@ final class SimulatedConnection implements Transport.Connection {
     }
 
     void notifyClose(String cause) {
+        closeAndNotify(target -> target.onClose(cause));
+    }
+
+    void notifyRefusal() {
+        closeAndNotify(target -> target.onConnectionRefused("connection refused"));
+    }
+
+    private void closeAndNotify(Consumer<Transport.Handler> notification) {
         if (!closed) {
             closed = true;
             transport.removeConnection(this);
-            Objects.requireNonNull(handler).onClose(cause);
+            notification.accept(Objects.requireNonNull(handler));
         }
     }
 

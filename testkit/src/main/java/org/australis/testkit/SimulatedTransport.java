@@ -90,7 +90,7 @@ final class SimulatedTransport implements Transport {
                     network.drawDelay(target, process),
                     scheduler,
                     true,
-                    () -> connection.notifyClose("connection refused"));
+                    () -> connection.notifyRefusal());
             return;
         }
         SimulatedConnection accepted = remote.createConnection();

@@ -85,7 +85,7 @@ public final class AdminClient {
     }
 
     public CompletableFuture<AdminMethods.QueryVersions> describeVersions(String query) {
-        return callIdempotent(AdminMethods.DESCRIBE_VERSIONS, new NameRequest(query));
+        return callIdempotent(AdminMethods.DESCRIBE_VERSIONS, new AdminMethods.VersionsRequest(query, endpoint.region()));
     }
 
     public CompletableFuture<AdminMethods.SessionProgress> getSessionProgress(String query) {

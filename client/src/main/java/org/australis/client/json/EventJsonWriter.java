@@ -71,6 +71,9 @@ public final class EventJsonWriter {
                 generator.writeStringField("type", "status");
                 JsonFields.writeEnum(generator, "state", status.state());
                 JsonFields.writeMissing(generator, status.missing());
+                if (status.fallback()) {
+                    generator.writeBooleanField("fallback", true);
+                }
             }
         }
         generator.writeEndObject();

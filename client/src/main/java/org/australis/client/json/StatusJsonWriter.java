@@ -112,6 +112,7 @@ public final class StatusJsonWriter {
         generator.writeStringField("record_failure", query.recordFailure());
         generator.writeStringField("plan_problem", query.planProblem());
         generator.writeObjectField("stages", query.stages());
+        writeFallbackHeads(query.fallbackHeads());
         generator.writeArrayFieldStart("fragments");
         for (FragmentStatus fragment : query.fragments()) {
             generator.writeStartObject();
@@ -128,6 +129,20 @@ public final class StatusJsonWriter {
         }
         generator.writeEndArray();
         generator.writeEndObject();
+    }
+
+    private void writeFallbackHeads(List<ClusterStatus.FallbackStatus> heads) throws IOException {
+        generator.writeArrayFieldStart("fallback_heads");
+        for (ClusterStatus.FallbackStatus head : heads) {
+            generator.writeStartObject();
+            generator.writeStringField("node", head.node());
+            JsonFields.writeEnum(generator, "state", head.state());
+            generator.writeNumberField("subscriber_count", head.subscriberCount());
+            JsonFields.writeTimestamp(generator, "live_frontier", head.liveFrontier());
+            JsonFields.writeMissing(generator, head.missing());
+            generator.writeEndObject();
+        }
+        generator.writeEndArray();
     }
 
     private void writeBlockers(List<Blocker> blockers) throws IOException {

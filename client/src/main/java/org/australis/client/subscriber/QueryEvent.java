@@ -65,8 +65,16 @@ public sealed interface QueryEvent {
     /** Removes the tentative rows whose result time is in the span. Their replacement follows at once. */
     record Undo(long from, long to) implements QueryEvent {}
 
-    /** Sent when the state changes, and after a second without another event. */
-    record Status(FeedState state, List<MissingInput> missing) implements QueryEvent {}
+    /**
+     * Sent when the state changes, and after a second without another event.
+     *
+     * @param fallback whether a fallback head supplies tentative output. {@code missing} then also names the fragments that are unreachable.
+     */
+    record Status(FeedState state, List<MissingInput> missing, boolean fallback) implements QueryEvent {
+        public Status(FeedState state, List<MissingInput> missing) {
+            this(state, missing, false);
+        }
+    }
 
     /** Returns the part of this event before {@code until}, or null if there is none. */
     default @Nullable QueryEvent clipAt(long until) {

@@ -1,5 +1,6 @@
 package org.australis.client.subscriber;
 
+import java.util.function.Supplier;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.NavigableMap;
@@ -193,6 +194,7 @@ public final class QuerySubscription {
         }
         if (receiver != null) {
             receiver.setReplicas(listener.selectReplicas(description.outputNodes()));
+            setFallbackHosts(receiver, description);
         }
         poll();
         checkFailedSpans(described);
@@ -330,7 +332,12 @@ public final class QuerySubscription {
         VersionMerger targetMerger = Objects.requireNonNull(merger);
         newReceiver.setMerger(segment -> targetMerger.mergeSegment(segment, description.monotonic()));
         newReceiver.setReplicas(listener.selectReplicas(description.outputNodes()));
+        setFallbackHosts(newReceiver, description);
         return newReceiver;
+    }
+
+    private void setFallbackHosts(FeedReceiver target, AdminMethods.QueryDescription description) {
+        target.setFallbackHosts(Objects.requireNonNull(versions).fallbackHosts(), description.maxDelayNanos());
     }
 
     private final class ReceiverListener implements FeedReceiver.Listener {
@@ -440,6 +447,7 @@ public final class QuerySubscription {
                 Feed target = feed;
                 FeedReceiver successor = successors.computeIfAbsent(version.id(), _ -> connect(version, target));
                 successor.setReplicas(version.outputNodes());
+                setFallbackHosts(successor, version);
                 successor.poll();
             }
         }
@@ -530,11 +538,10 @@ public final class QuerySubscription {
                 description.maxDelayNanos());
         statusTracker.recordBacklog(
                 isBehind ? describeOutput(description, MissingInput.Cause.BACKLOG, frontier) : null);
+        Supplier<MissingInput> absenceSupplier = () -> describeOutput(description, MissingInput.Cause.ABSENT, frontier);
+        statusTracker.recordFallbackCause(live == null ? null : live.findFallbackCause(absenceSupplier));
         if (live != null) {
-            statusTracker.recordStallCause(stallDetector.updateStallCause(
-                    live,
-                    description.maxDelayNanos(),
-                    () -> describeOutput(description, MissingInput.Cause.ABSENT, frontier)));
+            statusTracker.recordStallCause(stallDetector.updateStallCause(live, description.maxDelayNanos(), absenceSupplier));
         }
     }
 

@@ -25,6 +25,9 @@ final class StatusTracker {
     private @Nullable MissingInput backlog;
     private long resumptionNanos;
 
+    /** The unreachable fragments, or null unless a fallback head has output. */
+    private @Nullable List<MissingInput> fallbackCause;
+
     StatusTracker(Clock clock) {
         this.clock = clock;
     }
@@ -61,6 +64,10 @@ final class StatusTracker {
         backlog = newBacklog;
     }
 
+    void recordFallbackCause(@Nullable List<MissingInput> absentFragments) {
+        fallbackCause = absentFragments;
+    }
+
     /** Records that the delivered output accounts for the input that was sent by {@code originNanos}. */
     void recordDeliveredOrigin(long originNanos) {
         if (phase == Phase.RESUMING && originNanos > resumptionNanos) {
@@ -83,7 +90,10 @@ final class StatusTracker {
                         MissingInputs.merge(Stream.concat(stalledOn.stream(), outputMissing.stream())
                                 .toList()));
         };
-        return status.state() != previous.state()
+        if (fallbackCause != null && phase != Phase.STALLED && outputState != FeedState.STABLE) {
+            status = new QueryEvent.Status(status.state(), MissingInputs.merge(Stream.concat(fallbackCause.stream(), status.missing().stream()).toList()), true);
+        }
+        return status.state() != previous.state() || status.fallback() != previous.fallback()
                 || !MissingInputs.haveSameAbsentInput(status.missing(), previous.missing());
     }
 }

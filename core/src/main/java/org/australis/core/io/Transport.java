@@ -74,6 +74,11 @@ public interface Transport {
         /** The peer closed the connection, or the connection or the attempt failed. */
         void onClose(String cause);
 
+        /** The attempt has reached the node's machine, on which no process listens. Replaces {@link #onClose}. */
+        default void onConnectionRefused(String cause) {
+            onClose(cause);
+        }
+
         /** The attempt failed because the peer did not prove that it is the requested node. Replaces {@link #onClose}. */
         default void onVerificationFailure(String cause) {
             onClose(cause);

@@ -163,7 +163,7 @@ final class BacklogFetcher implements SessionHandler {
         timeout.recordActivity();
         request = new FeedRequest.Fetch(feedId, from, to);
         if (session == null) {
-            session = endpoint.messenger().connect(upstream.getNodeName(), Service.FEED, TrafficClass.BULK, this);
+            session = endpoint.messenger().connect(upstream.getNodeName(), upstream.getService(), TrafficClass.BULK, this);
             receiver.configureSession(session);
         } else {
             session.send(request::write);
@@ -190,7 +190,7 @@ final class BacklogFetcher implements SessionHandler {
     public void onMessage(Session sender, WireReader reader) {
         lastActivityNanos = endpoint.monotonicNanos();
         timeout.recordActivity();
-        switch (FeedMessage.read(reader, labels)) {
+        switch (Objects.requireNonNull(source).readMessage(reader, labels)) {
             case FeedMessage.Data data -> {
                 receiver.mergeSegment(data.segment(), OriginTimeline.NO_ORIGIN);
                 if (!isTentativeFetch && feed.isStablePrefixFull()) {

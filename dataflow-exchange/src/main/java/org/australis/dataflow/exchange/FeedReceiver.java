@@ -1,5 +1,8 @@
 package org.australis.dataflow.exchange;
 
+import java.util.stream.Stream;
+import org.australis.transport.session.Service;
+import java.util.Comparator;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,6 +60,7 @@ public final class FeedReceiver {
     private final Listener listener;
     private final BacklogFetcher fetcher;
     private final ConfirmationQueue confirmations;
+    private final FallbackRequester fallback;
 
     private List<Upstream> upstreams = List.of();
 
@@ -78,6 +82,7 @@ public final class FeedReceiver {
         this.listener = listener;
         merger = feed::accept;
         fetcher = new BacklogFetcher(this, endpoint, feedId, feed);
+        fallback = new FallbackRequester(this, endpoint);
         confirmations = new ConfirmationQueue(endpoint.environment(), () -> acceptProgress(false));
     }
 
@@ -137,7 +142,7 @@ public final class FeedReceiver {
         upstreams.forEach(upstream -> obsolete.put(upstream.getNodeName(), upstream));
         upstreams = nodeNames.stream()
                 .map(name ->
-                        Objects.requireNonNullElseGet(obsolete.remove(name), () -> new Upstream(this, endpoint, name)))
+                        Objects.requireNonNullElseGet(obsolete.remove(name), () -> new Upstream(this, endpoint, name, Service.FEED)))
                 .toList();
         obsolete.values().forEach(Upstream::close);
         // One failed link cuts off such a feed, and a search for a relay takes seconds.
@@ -146,11 +151,40 @@ public final class FeedReceiver {
         }
     }
 
+    /** Sets the nodes that a subscriber asks for a fallback head, in order of preference. */
+    public void setFallbackHosts(List<String> nodeNames, long maxDelayNanos) {
+        fallback.setHosts(nodeNames, maxDelayNanos);
+    }
+
     /** Reacts to failed replicas. */
     public void poll() {
         if (!closed) {
-            fetcher.poll(upstreams);
+            fallback.poll(upstreams);
+            fetcher.poll(listProducers());
         }
+    }
+
+    /**
+     * Returns null unless a fallback head extends the output, and otherwise the fragments that the replicas lack.
+     *
+     * @param absenceSupplier describes the last stage as absent
+     */
+    public @Nullable List<MissingInput> findFallbackCause(Supplier<MissingInput> absenceSupplier) {
+        Upstream head = fallback.findHead();
+        if (head == null || !head.isProducing() || head.getLiveFrontier() <= feed.getStableFrontier()) {
+            return null;
+        }
+        return upstreams.stream()
+                .filter(Upstream::isResponsive)
+                .map(Upstream::listAbsentFragments)
+                .min(Comparator.comparingInt(List::size))
+                .orElseGet(() -> List.of(absenceSupplier.get()));
+    }
+
+    /** Returns the replicas, and then the fallback head while that has output. */
+    private List<Upstream> listProducers() {
+        Upstream head = fallback.findHead();
+        return head == null || !head.isProducing() ? upstreams : Stream.concat(upstreams.stream(), Stream.of(head)).toList();
     }
 
     /** Tells the producer that it may discard its output before {@code time}. */
@@ -163,7 +197,7 @@ public final class FeedReceiver {
     public @Nullable List<MissingInput> findReportedStall(Supplier<MissingInput> absenceSupplier) {
         List<MissingInput> report = List.of();
         boolean isConnecting = false;
-        for (Upstream upstream : upstreams) {
+        for (Upstream upstream : listProducers()) {
             if (upstream.isProducing()) {
                 return List.of();
             }
@@ -256,8 +290,7 @@ public final class FeedReceiver {
 
     /** Returns whether some replica gets input, and each that does is behind. */
     public boolean isProducerBehind() {
-        return upstreams.stream()
-                .filter(Upstream::isProducing)
+        return listProducers().stream().filter(Upstream::isProducing)
                 .map(Upstream::isBehind)
                 .reduce(Boolean::logicalAnd)
                 .orElse(false);
@@ -286,7 +319,7 @@ public final class FeedReceiver {
 
     /** Returns whether a replica answers, and reports neither a stall nor a failure. */
     public boolean hasProducingReplica() {
-        return upstreams.stream().anyMatch(Upstream::isProducing);
+        return listProducers().stream().anyMatch(Upstream::isProducing);
     }
 
     public boolean areAllReplicasResponsive() {
@@ -296,6 +329,7 @@ public final class FeedReceiver {
     public void close() {
         closed = true;
         confirmations.clear();
+        fallback.close();
         fetcher.close();
         upstreams.forEach(Upstream::close);
         upstreams = List.of();
@@ -310,6 +344,10 @@ public final class FeedReceiver {
     }
 
     void subscribe(Upstream upstream) {
+        if (upstream.isFallbackHead()) {
+            upstream.send(new FeedRequest.Subscribe(feedId, Math.max(feed.getStableFrontier(), fallback.getChainFrontier())));
+            return;
+        }
         upstream.send(new FeedRequest.Subscribe(feedId, feed.getStableFrontier()));
         if (checkpointTime != Timestamps.BEGINNING) {
             upstream.send(new FeedRequest.Checkpoint(checkpointTime));
@@ -373,6 +411,7 @@ public final class FeedReceiver {
         Segment segment = received.slice(acceptedSpan.from(), end);
         List<Span> changedSpans = tryUpdateFeed(() -> merger.apply(segment));
         if (changedSpans != null) {
+            fallback.recordSegment(segment);
             listener.onSegment(segment, changedSpans, originNanos);
         }
     }
@@ -397,8 +436,8 @@ public final class FeedReceiver {
 
     /** Returns whether a replica with a more complete view is still producing tentative output. */
     private boolean isBetterVersionLikely(Segment segment) {
-        for (Upstream upstream : upstreams) {
-            if (upstream.hasMoreInputThan(segment.getLabel())
+        for (Upstream upstream : listProducers()) {
+ if (upstream.hasMoreInputThan(segment.getLabel())
                     && upstream.getLiveFrontier() > feed.getStableFrontier()
                     && upstream.isProducing()) {
                 return true;

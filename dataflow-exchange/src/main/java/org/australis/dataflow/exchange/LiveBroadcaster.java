@@ -1,5 +1,6 @@
 package org.australis.dataflow.exchange;
 
+import org.australis.core.io.Timeouts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -102,6 +103,12 @@ public final class LiveBroadcaster {
         account = endpoint.heap().openAccount(HeapBudget.Holder.FEED_HISTORY);
         this.stableFrontier = stableFrontier;
         liveFrontier = stableFrontier;
+    }
+
+    /** Returns the {@code maxHoldNanos} of a query's result. A subscriber can wait for up to two polls, within a sixth of the bound. */
+    public static long computeSubscriberHoldNanos(Timeouts timeouts, long maxDelayNanos) {
+        long periodNanos = timeouts.retryIntervalNanos();
+        return Math.min(2, maxDelayNanos / 6 / periodNanos) * periodNanos;
     }
 
     public void addSubscriber(Session session, long from) {

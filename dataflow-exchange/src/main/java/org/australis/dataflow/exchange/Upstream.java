@@ -28,6 +28,7 @@ final class Upstream implements SessionHandler {
     private final FeedReceiver receiver;
     private final Endpoint endpoint;
     private final String nodeName;
+    private final Service service;
 
     private final Session session;
     private final long createdNanos;
@@ -46,13 +47,15 @@ final class Upstream implements SessionHandler {
     private List<MissingInput> stalledOn = List.of();
     private @Nullable StopReason failure;
 
-    Upstream(FeedReceiver receiver, Endpoint endpoint, String nodeName) {
+    /** {@code service} is {@code FEED} for a replica, or {@code FALLBACK} for a fallback head. */
+    Upstream(FeedReceiver receiver, Endpoint endpoint, String nodeName, Service service) {
+        this.service = service;
 
         this.receiver = receiver;
         this.endpoint = endpoint;
         this.nodeName = nodeName;
         createdNanos = endpoint.monotonicNanos();
-        session = endpoint.messenger().connect(nodeName, Service.FEED, TrafficClass.LIVE, this);
+        session = endpoint.messenger().connect(nodeName, service, TrafficClass.LIVE, this);
         receiver.configureSession(session);
     }
 
@@ -62,6 +65,14 @@ final class Upstream implements SessionHandler {
 
     String getNodeName() {
         return nodeName;
+    }
+
+    Service getService() {
+        return service;
+    }
+
+    boolean isFallbackHead() {
+        return service == Service.FALLBACK;
     }
 
     long getStableFrontier() {
@@ -85,8 +96,36 @@ final class Upstream implements SessionHandler {
     /** Returns whether the replica's newest segment has all input of a version with {@code label}, and more. */
     boolean hasMoreInputThan(Label label) {
         long from = Timestamps.subtract(liveFrontier, 1);
-        return label.lacksInputOf(newestLabel, from, liveFrontier)
-                && !newestLabel.lacksInputOf(label, from, liveFrontier);
+        return label.lacksInputOf(newestLabel, from, liveFrontier) && !lacksInputOf(label);
+    }
+
+    /** Returns whether the replica's newest segment may lack input of a version with {@code label}. */
+    boolean lacksInputOf(Label label) {
+        return newestLabel.lacksInputOf(label, Timestamps.subtract(liveFrontier, 1), liveFrontier);
+    }
+
+    /** Returns the fragments on which the replica is stalled, or which its newest segment omits. */
+    List<MissingInput> listAbsentFragments() {
+        List<MissingInput> missing = stalledOn.isEmpty() ? newestLabel.missing() : stalledOn;
+        return missing.isEmpty() ? missing : missing.stream().filter(MissingInput::isAbsentFragment).toList();
+    }
+
+    /** Decodes a message of any session to this producer. A fallback head must not affect the record. */
+    FeedMessage readMessage(WireReader reader, LabelCodec sessionLabels) {
+        FeedMessage message = FeedMessage.read(reader, sessionLabels);
+        if (isFallbackHead() && !isTentative(message)) {
+            throw reader.createError("the fallback head on " + nodeName + " has sent " + message);
+        }
+        return message;
+    }
+
+    private static boolean isTentative(FeedMessage message) {
+        return switch (message) {
+            case FeedMessage.Data data -> !data.segment().isStable();
+            case FeedMessage.Status status -> status.stableFrontier() == Timestamps.BEGINNING;
+            case FeedMessage.Confirm _, FeedMessage.Replaced _ -> false;
+            default -> true;
+        };
     }
 
     Label getNewestLabel() {
@@ -168,7 +207,7 @@ final class Upstream implements SessionHandler {
 
     @Override
     public void onMessage(Session source, WireReader reader) {
-        FeedMessage message = FeedMessage.read(reader, labels);
+        FeedMessage message = readMessage(reader, labels);
         if (LOG.isTraceEnabled()) {
             LOG.trace("{} from {}: {}", receiver.getFeedId(), nodeName, message);
         }
@@ -193,7 +232,7 @@ final class Upstream implements SessionHandler {
                 stalledOn = status.stalledOn();
                 isBehind = status.isBehind();
                 receiver.recordInputOrigin(convertOrigin(status.inputOriginNanos()));
-                receiver.acceptProgress(status.skippedSegments());
+                receiver.acceptProgress(status.skippedSegments() && (!isFallbackHead() || liveFrontier != Timestamps.BEGINNING));
             }
             case FeedMessage.InputOrigin input -> receiver.recordInputOrigin(convertOrigin(input.originNanos()));
             case FeedMessage.Confirm confirmation -> {

@@ -23,6 +23,10 @@ record HeadContext(
                 input);
     }
 
+    HeadContext withInput(InputProvider otherInput) {
+        return new HeadContext(environment, resources, ticker, loopBudget, admission, otherInput);
+    }
+
     /** Returns the context of another head. */
     HeadContext withNewTicker() {
         return new HeadContext(environment, resources, ticker.createSibling(environment), loopBudget, admission, input);

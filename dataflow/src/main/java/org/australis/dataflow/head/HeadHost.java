@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.chain.ChainHost;
 import org.australis.dataflow.chain.PlanFragment;
 import org.australis.dataflow.deployment.DeployedQuery;
@@ -20,6 +21,11 @@ public final class HeadHost {
         this.replay = replay;
         context = new HeadContext(endpoint.environment(), resources, input);
         chains = new ChainHost(endpoint, resources, context.loopBudget());
+    }
+
+    /** Starts a fallback head of {@code query}, which has one stage. It reads {@code input}, and has output from {@code start} on. */
+    public FallbackRun startFallbackRun(DeployedQuery query, InputProvider input, FallbackStart.Position start, StageOutput output) {
+        return new FallbackRun(context.withNewTicker().withInput(input), query, start, output);
     }
 
     /** Returns the runtime of a replica of the fragment {@code id} of {@code query}. */

@@ -170,7 +170,10 @@ final class LaneDriver implements StepExecutor.Listener {
 
     @Override
     public StepPriority findPriority(Lane lane) {
-        return policy.findPriority(lane);
+        StepPriority priority = policy.findPriority(lane);
+        return union.getHooks().yieldsToReplicas() && !priority.isBacklog()
+                ? new StepPriority(false, Timestamps.add(priority.order(), LaneSet.HORIZON))
+                : priority;
     }
 
     @Override

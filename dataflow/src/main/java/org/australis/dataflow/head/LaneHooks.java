@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.core.time.Span;
 import java.util.Map;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.InputRows;
@@ -16,6 +17,16 @@ interface LaneHooks {
 
     /** See {@link LaneInput#hasFixedRoot}. */
     default boolean hasFixedRoot() {
+        return false;
+    }
+
+    /** Returns the input from before the node began to buffer rows that a new lane fetches, or null. The lane skips the input before that span. */
+    default @Nullable Span getColdSpan() {
+        return null;
+    }
+
+    /** Returns whether the steps over recent input follow those of the node's foremost lanes, as the steps of a trailing lane do. */
+    default boolean yieldsToReplicas() {
         return false;
     }
 

@@ -1,5 +1,7 @@
 package org.australis.dataflow.head;
 
+import org.australis.core.time.Span;
+import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 
 /** What the lane rule knows about the streams of a query. */
@@ -26,6 +28,11 @@ interface LaneInput {
     /** Returns whether the stable lane is the root of a tree, which reads no input. */
     default boolean hasFixedRoot() {
         return false;
+    }
+
+    /** See {@link LaneHooks#getColdSpan}. */
+    default @Nullable Span getColdSpan() {
+        return null;
     }
 
     /** Returns the coverage from {@code from} until it changes, or until {@code limit}. */

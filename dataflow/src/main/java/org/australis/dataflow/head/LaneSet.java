@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.core.time.Span;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -491,6 +492,10 @@ final class LaneSet {
         long from = lane.getCursor();
         // Input that no lane can read would cause one fork after another.
         overdueInput.removeSpan(coverage.unavailable(), from, coverage.to());
+        Span coldSpan = input.getColdSpan();
+        if (coldSpan != null && from < coldSpan.to() && !coverage.unbuffered().equals(coverage.unavailable())) {
+            return planColdStep(lane, coverage, coldSpan);
+        }
         long rootTime = getStableLane().getFrontier();
         if (input.hasFixedRoot()
                 && lookback <= HORIZON
@@ -512,6 +517,16 @@ final class LaneSet {
         }
         return new StepPlan(
                 from, coverage.to(), needsFetch ? coverage.unavailable() : coverage.unbuffered(), needsFetch, false);
+    }
+
+    private static StepPlan planColdStep(Lane lane, LaneInput.Coverage coverage, Span coldSpan) {
+        long from = lane.getCursor();
+        if (from >= coldSpan.from()) {
+            return new StepPlan(from, Math.min(coverage.to(), coldSpan.to()), coverage.unavailable(), true, false);
+        }
+        long to = Math.min(coverage.to(), coldSpan.from());
+        lane.recordSkippedInput(to);
+        return new StepPlan(from, to, coverage.unbuffered(), false, false);
     }
 
     /** Returns null if {@code parent} itself is about to read the {@code due} input. */

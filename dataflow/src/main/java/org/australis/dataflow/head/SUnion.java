@@ -1,5 +1,7 @@
 package org.australis.dataflow.head;
 
+import org.australis.core.time.Span;
+import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -140,6 +142,11 @@ final class SUnion implements LaneInput, ScanReader.Listener {
     @Override
     public boolean hasFixedRoot() {
         return hooks.hasFixedRoot();
+    }
+
+    @Override
+    public @Nullable Span getColdSpan() {
+        return hooks.getColdSpan();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -113,6 +114,12 @@ final class ScanInputs {
     /** Makes {@link #findCoverage} ignore each port before its entry of {@code starts}, and report trimmed input as unavailable. */
     void limitHistory(List<Long> starts) {
         historyStarts = starts;
+    }
+
+    /** Makes {@link #findCoverage} report the input before {@code time} as unavailable, except for the versions of a temporal join. */
+    void excludeEventsBefore(long time) {
+        limitHistory(Collections.nCopies(readers.size(), Timestamps.BEGINNING));
+        Arrays.setAll(trimmedEnds, port -> versionPorts.get(port) ? Timestamps.BEGINNING : time);
     }
 
     List<Long> getHistoryStarts() {

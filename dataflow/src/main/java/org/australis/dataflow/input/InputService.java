@@ -1,5 +1,6 @@
 package org.australis.dataflow.input;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -57,9 +58,13 @@ public final class InputService implements InputProvider {
     private Scheduler.@Nullable Timer pollTimer;
 
     InputService(Endpoint endpoint, MemberDirectory directory) {
+        this(endpoint, directory, new BufferMemory(endpoint.environment()));
+    }
+
+    private InputService(Endpoint endpoint, MemberDirectory directory, BufferMemory memory) {
         this.endpoint = endpoint;
         this.directory = directory;
-        memory = new BufferMemory(endpoint.environment());
+        this.memory = memory;
         committedInput = new CommittedInput(
                 endpoint,
                 partition -> directory.listCandidates(partition, endpoint.name().hashCode()),
@@ -118,6 +123,16 @@ public final class InputService implements InputProvider {
             }
             input.updateCandidates();
         });
+    }
+
+    /**
+     * Returns a service with sessions of its own, which shares the memory of this one. It reads only the partitions and members of the
+     * regions that pass {@code regionFilter}. {@link #applyCatalog} applies a change of the filter.
+     */
+    public InputService restrictToRegions(Predicate<String> regionFilter) {
+        return new InputService(endpoint, (partition, queryId) -> directory.listCandidates(partition, queryId).stream()
+                .filter(node -> regionFilter.test(partition.region()) && regionFilter.test(endpoint.config().findRegion(node)))
+                .toList(), memory);
     }
 
     public CommittedInput getCommittedInput() {

@@ -46,6 +46,11 @@ public final class LaneMemory {
 
         Usage measureTentativeState();
 
+        /** Returns whether its state is discarded before that of any holder for which this is false. */
+        default boolean isDiscardedFirst() {
+            return false;
+        }
+
         /** Frees a part of {@link Usage#trailingBytes}. */
         void discardTrailingLane();
 
@@ -166,7 +171,8 @@ public final class LaneMemory {
             return;
         }
         PriorityQueue<Candidate> candidates = new PriorityQueue<>(
-                Comparator.comparingLong(Candidate::byteCount).reversed());
+                Comparator.<Candidate, Boolean>comparing(candidate -> candidate.byteCount() > 0 && candidate.holder().isDiscardedFirst())
+                .thenComparingLong(Candidate::byteCount).reversed());
         usageByHolder.forEach((holder, usage) -> candidates.add(new Candidate(holder, measure.applyAsLong(usage))));
         while (!candidates.isEmpty() && candidates.element().byteCount() > 0 && isOverQuota.getAsBoolean()) {
             Candidate largest = candidates.remove();

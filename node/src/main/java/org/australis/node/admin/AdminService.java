@@ -1,5 +1,7 @@
 package org.australis.node.admin;
 
+import java.util.stream.Stream;
+import org.australis.dataflow.fallback.FallbackPlacement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -67,6 +69,7 @@ public final class AdminService {
     private final PurgeConfirmer purges;
     private final ScriptRunner scriptRunner;
     private final RecentScripts scripts;
+    private final FallbackPlacement fallbackPlacement;
 
     public AdminService(
             Endpoint endpoint,
@@ -77,6 +80,7 @@ public final class AdminService {
         this.budget = MemoryBudget.createHeapShare("the scripts and reference tables", endpoint.heap(), 8);
         this.catalog = catalog;
         this.scripts = new RecentScripts(endpoint.scheduler());
+        this.fallbackPlacement = new FallbackPlacement(endpoint.config());
         this.committer = new DraftCommitter(catalog, endpoint.scheduler());
         this.purges = new PurgeConfirmer(endpoint, catalog);
         this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, purges, streams, statusFetcher);
@@ -236,16 +240,24 @@ public final class AdminService {
                         versions.entries().getFirst().computeRecordStart()));
     }
 
-    private CompletableFuture<AdminMethods.QueryVersions> describeVersions(NameRequest request) {
-        long requestNanos = endpoint.monotonicNanos();
-        return readVersions(request)
+    private CompletableFuture<AdminMethods.QueryVersions> describeVersions(AdminMethods.VersionsRequest request) {
+ long requestNanos = endpoint.monotonicNanos();
+ return readVersions(new NameRequest(request.name()))
                 .thenApply(versions -> new AdminMethods.QueryVersions(
                         versions.entries().stream()
                                 .map(version -> describeVersion(version, versions, version.computeRecordStart()))
                                 .toList(),
                         listRecomputationIds(versions.entries()),
-                        versions.failedSpans(),
+                        versions.failedSpans(), listFallbackHosts(versions.entries().getLast(), request.region()),
                         !catalog.isSynchronizedSince(requestNanos)));
+    }
+
+    /** A subscriber that reaches no node of its own region can use those of this node's. */
+    private List<String> listFallbackHosts(QueryEntry query, String subscriberRegion) {
+        return Stream.of(subscriberRegion, endpoint.region())
+                .distinct()
+                .flatMap(region -> fallbackPlacement.listHosts(catalog.getSnapshot(), query, region).stream())
+                .toList();
     }
 
     private static List<Long> listRecomputationIds(List<QueryEntry> versions) {

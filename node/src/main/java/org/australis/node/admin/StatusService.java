@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import org.australis.dataflow.FragmentHost;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -67,16 +68,14 @@ public final class StatusService {
             boolean overloaded,
             String catalogProblem,
             List<PartitionId> unrepairedPartitions,
-            List<ScanErrors> scanErrors,
-            List<FragmentStatus> fragments) {}
+            List<ScanErrors> scanErrors, List<ClusterStatus.FallbackStatus> fallbackHeads, List<FragmentStatus> fragments) {}
 
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final StreamAdministration streams;
-    private final Supplier<List<FragmentStatus>> localFragments;
-    private final Supplier<List<ScanErrors>> localScanErrors;
+    private final FragmentHost fragmentHost;
     private final Supplier<List<PartitionId>> unrepairedPartitions;
-    private final BooleanSupplier hasLateFragments;
+    
     private final LongSupplier heapUsedBytes;
     private final Supplier<String> diskProblem;
     private final Supplier<String> catalogProblem;
@@ -85,20 +84,18 @@ public final class StatusService {
             Endpoint endpoint,
             ReplicatedCatalog catalog,
             StreamAdministration streams,
-            Supplier<List<FragmentStatus>> localFragments,
-            Supplier<List<ScanErrors>> localScanErrors,
+            FragmentHost fragmentHost,
             Supplier<List<PartitionId>> unrepairedPartitions,
-            BooleanSupplier hasLateFragments,
+            
             LongSupplier heapUsedBytes,
             Supplier<String> diskProblem,
             Supplier<String> catalogProblem) {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.streams = streams;
-        this.localFragments = localFragments;
-        this.localScanErrors = localScanErrors;
+        this.fragmentHost = fragmentHost;
         this.unrepairedPartitions = unrepairedPartitions;
-        this.hasLateFragments = hasLateFragments;
+        
         this.heapUsedBytes = heapUsedBytes;
         this.diskProblem = diskProblem;
         this.catalogProblem = catalogProblem;
@@ -133,7 +130,7 @@ public final class StatusService {
         Scheduler.Timer timer = endpoint.scheduler().schedule(OVERLOAD_DELAY_NANOS, () -> overloaded.complete(true));
         endpoint.scheduler().executeComputation(Timestamps.SECOND, () -> {
             timer.cancel();
-            overloaded.complete(hasLateFragments.getAsBoolean());
+            overloaded.complete(fragmentHost.isOverloaded());
         });
         return overloaded;
     }
@@ -149,10 +146,11 @@ public final class StatusService {
                 overloaded,
                 catalogProblem.get(),
                 isCallerForeign ? List.of() : unrepairedPartitions.get(),
-                isCallerForeign ? List.of() : localScanErrors.get(),
+                isCallerForeign ? List.of() : fragmentHost.listScanErrors(),
+ isCallerForeign ? List.of() : fragmentHost.listFallbackStatuses(),
                 isCallerForeign
                         ? List.of()
-                        : localFragments.get().stream()
+                        : fragmentHost.listStatuses().stream()
                                 .filter(fragment -> request.queryId() == 0 || fragment.queryId() == request.queryId())
                                 .toList());
     }
@@ -191,6 +189,7 @@ public final class StatusService {
         long deadlineNanos = endpoint.monotonicNanos() + REFRESH_TIMEOUT_NANOS;
         Map<Long, List<FragmentStatus>> fragmentsByQuery = new LinkedHashMap<>();
         List<ScanErrors> scanErrors = new ArrayList<>();
+        List<ClusterStatus.FallbackStatus> fallbackHeads = new ArrayList<>();
         Map<PartitionId, Set<String>> unrepairedHolders = new HashMap<>();
         CompletableFuture<List<NodeStatus>> nodes = Futures.collectAll(endpoint.config().nodes().stream()
                 .map(node -> endpoint.rpc()
@@ -202,6 +201,7 @@ public final class StatusService {
                             }
                             addFragments(fragmentsByQuery, report);
                             scanErrors.addAll(report.scanErrors());
+ fallbackHeads.addAll(report.fallbackHeads());
                             report.unrepairedPartitions()
                                     .forEach(id -> unrepairedHolders
                                             .computeIfAbsent(id, _ -> new TreeSet<>())
@@ -268,7 +268,7 @@ public final class StatusService {
                                         .map(query -> QuerySummary.summarizeQuery(
                                                 query.listProducers(snapshot),
                                                 listFragments(fragmentsByQuery, query.listProducers(snapshot)),
-                                                frontierFinder.apply(query),
+                                                fallbackHeads, frontierFinder.apply(query),
                                                 scanErrors,
                                                 diagnosis,
                                                 PlanCheckEntry.findProblem(snapshot, query)))

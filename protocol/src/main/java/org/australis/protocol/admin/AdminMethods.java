@@ -36,8 +36,7 @@ public final class AdminMethods {
             new RpcMethod<>("describe_query", NameRequest.class, QueryDescription.class, Permission.READ);
 
     /** As {@link #DESCRIBE_QUERY}, for each version of the query. */
-    public static final RpcMethod<NameRequest, QueryVersions> DESCRIBE_VERSIONS =
-            new RpcMethod<>("describe_versions", NameRequest.class, QueryVersions.class, Permission.READ);
+    public static final RpcMethod<VersionsRequest, QueryVersions> DESCRIBE_VERSIONS = new RpcMethod<>("describe_versions", VersionsRequest.class, QueryVersions.class, Permission.READ);
 
     /** For the latest version of a query. Fails with UNAVAILABLE if no replica of a fragment with sessions answers. */
     public static final RpcMethod<NameRequest, SessionProgress> GET_SESSION_PROGRESS =
@@ -96,13 +95,13 @@ public final class AdminMethods {
      * The versions of a query, oldest first. Each produces the record from its start to that of the next.
      *
      * @param recomputationIds the versions that have the plan of their predecessor, and so the same output
+     * @param fallbackHosts the nodes that a subscriber asks for a fallback head, in order of preference
      * @param mayBeStale whether the answering node could not confirm its copy of the catalog with the leader
      */
     public record QueryVersions(
             List<QueryDescription> versions,
             List<Long> recomputationIds,
-            List<FailedSpan> failedSpans,
-            boolean mayBeStale) {
+            List<FailedSpan> failedSpans, List<String> fallbackHosts, boolean mayBeStale) {
         /** Returns whether retention has deleted the first version. */
         public boolean hasExpiredVersion() {
             return versions.getFirst().id() != versions.getFirst().firstId();
@@ -150,6 +149,9 @@ public final class AdminMethods {
                             version -> version.id() == other.versions.getLast().id());
         }
     }
+
+    /** Names a query, and the region of its subscriber. */
+    public record VersionsRequest(String name, String region) {}
 
     /** Names a table or query. */
     public record NameRequest(String name) {}

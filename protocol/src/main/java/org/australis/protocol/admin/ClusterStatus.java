@@ -146,8 +146,7 @@ public record ClusterStatus(
             List<MissingInput> missing,
             List<Blocker> blockers,
             List<StageStatus> stages,
-            List<FragmentStatus> fragments,
-            long scanErrorCount,
+            List<FragmentStatus> fragments, List<FallbackStatus> fallbackHeads, long scanErrorCount,
             String planProblem) {
         /** Returns the correction of the most advanced output replica, or null unless the query is correcting. */
         public @Nullable Correction findCorrection() {
@@ -159,6 +158,9 @@ public record ClusterStatus(
                     .orElse(null);
         }
     }
+
+    /** A running fallback head, which computes tentative output for subscribers that reach no chain. Its state is tentative or stalled. */
+    public record FallbackStatus(long queryId, String node, FeedState state, int subscriberCount, long liveFrontier, List<MissingInput> missing) {}
 
     /**
      * How far a correction has come.

@@ -1,5 +1,6 @@
 package org.australis.protocol.feed;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
 
@@ -51,6 +52,16 @@ public record MissingInput(
                 List.of(),
                 queryName + "/stage-" + (stage + 1) + (partition == 0 ? "" : "/partition-" + (partition + 1)),
                 since);
+    }
+
+    /** Names the fallback head of a query, in output that is tentative although it lacks no input. */
+    public static MissingInput ofFallbackHead(String queryName, long since) {
+        return new MissingInput(Cause.BACKLOG, "", "", List.of(), queryName + "/fallback", since);
+    }
+
+    @JsonIgnore
+    public boolean isAbsentFragment() {
+        return cause == Cause.ABSENT && !fragment.isEmpty();
     }
 
     public MissingInput withSince(long time) {

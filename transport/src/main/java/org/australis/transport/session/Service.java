@@ -23,7 +23,9 @@ public enum Service {
     /** The tentative lanes of a head or stage, for the stage that consumes them. */
     LANES,
     /** One SELECT that runs once. The node checks the role for each table that it reads. */
-    SELECT(Permission.READ);
+    SELECT(Permission.READ),
+    /** The tentative output of a fallback head, with the messages of {@link #FEED}. A subscription requests the head. */
+    FALLBACK(Permission.READ);
 
     private final Permission permission;
 
@@ -52,6 +54,6 @@ public enum Service {
                 || this == INPUT
                 || this == LANES
                 || this == REPLAY
-                || this == SELECT;
+                || this == SELECT || this == FALLBACK;
     }
 }

@@ -1,5 +1,7 @@
 package org.australis.lab.skywatch.check;
 
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
@@ -19,13 +21,14 @@ import org.australis.lab.skywatch.workload.SkyWatchQuery;
  * required if it is in the results over both, which for these queries puts it in the result over every view between.
  *
  * @param exact for each row, whether all its values are the same over every admissible view
+ * @param minDeadline no row has to arrive before this time
  */
-public record RequiredRows(Batch rows, boolean[] exact) {
+public record RequiredRows(Batch rows, boolean[] exact, long minDeadline) {
     /** Requires every row of the failure-free result. */
     public static List<RequiredRows> selectAll(QueryResult complete) {
         boolean[] exact = new boolean[complete.rows().rowCount()];
         Arrays.fill(exact, true);
-        return List.of(new RequiredRows(complete.rows(), exact));
+        return List.of(new RequiredRows(complete.rows(), exact, Timestamps.BEGINNING));
     }
 
     /**
@@ -48,12 +51,36 @@ public record RequiredRows(Batch rows, boolean[] exact) {
         QueryFamily family = query.family();
         // A transient alert that is equal over two different views can have other values over a view between them.
         boolean boundsValues = family != QueryFamily.TRANSIENT_ALERT
-                || reachability.unreachableRegions().isEmpty();
-        return List.of(
+                || (reachability.hasChain() && reachability.unreachableRegions().isEmpty());
+        RequiredRows correctionRows = intersectResults(family, smallest, complete, firstHealedTime, recoveryTime, boundsValues);
+        List<RequiredRows> required = new ArrayList<>(List.of(
                 intersectResults(family, complete, complete, Timestamps.BEGINNING, firstAffectedTime, true),
                 intersectResults(family, smallest, largest, firstAffectedTime, firstHealedTime, boundsValues),
-                intersectResults(family, smallest, complete, firstHealedTime, recoveryTime, boundsValues),
-                intersectResults(family, complete, complete, recoveryTime, Timestamps.END, true));
+                correctionRows,
+                intersectResults(family, complete, complete, recoveryTime, Timestamps.END, true)));
+        if (reachability.needsFallbackHead()) {
+            QueryResult fallback = results.apply(reachability.createSmallestFallbackView());
+            long startTime = reachability.outage().cutEnd() + Reachability.FALLBACK_START_NANOS;
+            required.add(intersectResults(family, fallback, largest, firstAffectedTime, firstHealedTime, boundsValues).postponeUntil(startTime));
+            required.add(intersectResults(family, fallback, complete, firstHealedTime, recoveryTime, boundsValues).removeRows(correctionRows, complete).postponeUntil(startTime));
+        }
+        return required;
+    }
+
+    private RequiredRows postponeUntil(long time) {
+        return new RequiredRows(rows, exact, time);
+    }
+
+    /** Both sets are rows of {@code result}. */
+    private RequiredRows removeRows(RequiredRows other, QueryResult result) {
+        LongOpenHashSet otherHashes = new LongOpenHashSet(result.hashColumns(other.rows, result.listColumnNames()));
+        long[] hashes = result.hashColumns(rows, result.listColumnNames());
+        int[] indexes = IntStream.range(0, hashes.length).filter(row -> !otherHashes.contains(hashes[row])).toArray();
+        boolean[] keptExact = new boolean[indexes.length];
+        for (int row = 0; row < indexes.length; row++) {
+            keptExact[row] = exact[indexes[row]];
+        }
+        return new RequiredRows(rows.gather(indexes, indexes.length), keptExact, minDeadline);
     }
 
     /**
@@ -79,7 +106,7 @@ public record RequiredRows(Batch rows, boolean[] exact) {
                 selectedRows.add(row);
             }
         }
-        return new RequiredRows(candidates.gather(selectedRows.elements(), selectedRows.size()), exact);
+        return new RequiredRows(candidates.gather(selectedRows.elements(), selectedRows.size()), exact, Timestamps.BEGINNING);
     }
 
     private static Batch selectByDueTime(QueryResult result, long from, long to) {

@@ -21,6 +21,15 @@ public record StateHistory(List<SubscriptionHistory.Receipt> receipts) {
         return total + (stallStart == Timestamps.END ? 0 : to - stallStart);
     }
 
+    /** Returns when a fallback head first served the subscription, or END. */
+    public long findFallbackTime() {
+        return receipts.stream()
+                .filter(receipt -> receipt.event() instanceof QueryEvent.Status status && status.fallback())
+                .mapToLong(SubscriptionHistory.Receipt::time)
+                .findFirst()
+                .orElse(Timestamps.END);
+    }
+
     /** Counts the tentative events that cover time after {@code from} and were received before {@code to}. */
     public long countTentativeSpans(long from, long to) {
         return receipts.stream()

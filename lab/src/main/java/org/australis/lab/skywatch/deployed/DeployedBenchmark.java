@@ -94,7 +94,7 @@ public final class DeployedBenchmark {
                 outputDirectory,
                 String.format(
                         Locale.ROOT,
-                        "%s, seed %d, rate %d, %d streams per site, %d regions, %d queries (%08x), start %d, ramp %s, warm-up %s, fault %s, load %d s",
+                        "%s, seed %d, rate %d, %d streams per site, %d regions, %d queries (%08x), subscriber regions %s, start %d, ramp %s, warm-up %s, fault %s, load %d s",
                         options.scenario().formatName(),
                         options.seed(),
                         options.rate(),
@@ -104,8 +104,7 @@ public final class DeployedBenchmark {
                         options.queries().stream()
                                 .map(SkyWatchQuery::sql)
                                 .toList()
-                                .hashCode(),
-                        startSeconds,
+                                .hashCode(), options.subscriberRegions(), startSeconds,
                         options.ramp(),
                         options.warmup(),
                         options.faultDuration(),

@@ -1,5 +1,6 @@
 package org.australis.lab.skywatch.report;
 
+import org.australis.lab.skywatch.check.Outage;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -32,6 +33,7 @@ final class RecoveryFigures {
                 "tentative spans were sent without a fault");
         report.addFigure("tentative_span_count", sumFigure(SubscriptionFigures::tentativeSpanCount));
         report.addFigure("stalled_query_seconds", sumFigure(SubscriptionFigures::stalledNanos) / 1e9);
+        addFallbackFigures();
         addCorrectionTime();
         if (run.outage() != null) {
             addStallNotification();
@@ -71,13 +73,31 @@ final class RecoveryFigures {
     /** A subscription that no input reaches must be told within max_delay of the first boundary that it misses. */
     private void addStallNotification() {
         report.addFigure(
-                "subscriptions_without_input_count", sumFigure(figures -> figures.notificationNanos() == null ? 0 : 1));
+                "subscriptions_without_input_count", sumFigure(figures -> figures.hasInput() ? 0 : 1));
         report.addFigure("subscriptions_without_chain_count", sumFigure(figures -> figures.hasChain() ? 0 : 1));
         double seconds = findWorstSeconds(
                 SubscriptionFigures::notificationNanos,
                 figures -> figures.maxDelayNanos() / 1e9,
                 "were not told within max_delay that no input reaches them");
         report.addFigure("stall_notification_seconds", seconds, "max_delay");
+    }
+
+    /** Only a split starts a fallback head, and from 5 s after the cut no subscription that input reaches is stalled. */
+    private void addFallbackFigures() {
+        long servedCount = sumFigure(figures -> figures.fallbackTime() == Timestamps.END ? 0 : 1);
+        Outage outage = run.outage();
+        if (outage == null || !run.options().scenario().splitsRegions()) {
+            report.addForbiddenCount("fallback_subscription_count", servedCount, "subscriptions were served by a fallback head without a split");
+            return;
+        }
+        report.addFigure("fallback_subscription_count", servedCount);
+        report.addFigure("fallback_start_seconds", subscriptions.stream()
+                .filter(figures -> figures.fallbackTime() != Timestamps.END)
+                .mapToDouble(figures -> (figures.fallbackTime() - outage.cutEnd()) / 1e9)
+                .max()
+                .orElse(Double.NaN), "5");
+        report.addForbiddenCount("stalled_with_input_count", sumFigure(figures -> figures.hasInput() && figures.outageStalledNanos() > 0 ? 1 : 0),
+                "subscriptions that input could reach were stalled later than 5 s after the cut");
     }
 
     private void addContainment() {

@@ -73,10 +73,7 @@ public final class RunVerifier {
         for (SubscriptionHistory history : subscriptions) {
             Set<InputView> queryViews = views.computeIfAbsent(history.getQuery(), _ -> new LinkedHashSet<>());
             queryViews.add(InputView.COMPLETE);
-            run.findReachability(history).ifPresent(reachability -> {
-                queryViews.add(reachability.createSmallestView());
-                queryViews.add(reachability.createLargestViewBeforeHealing());
-            });
+            run.findReachability(history).ifPresent(reachability -> queryViews.addAll(reachability.listViews()));
         }
         return views;
     }

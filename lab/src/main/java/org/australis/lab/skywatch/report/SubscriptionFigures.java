@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param startupNanos from the start of the load until it was stable and current, and stayed so until the fault
  * @param recoveryTime when it was stable and current after the fault
  * @param hasChain whether it could reach a replica of every fragment during the outage
- * @param notificationNanos from the first boundary that it missed until it was told; null if some input reached it
+ * @param hasInput whether some input could reach it during the outage
+ * @param outageStalledNanos for how long it was stalled between 5 s after the cut and healing
+ * @param fallbackTime when a fallback head first served it
+ * @param notificationNanos from the first boundary that it missed until it was told; null if some input reached it through a chain
  * @param containmentNanos from the cut until it was stable for good; null unless it reads nothing that {@code region-split} cuts off
  */
 public record SubscriptionFigures(
@@ -30,8 +33,7 @@ public record SubscriptionFigures(
         long stalledNanos,
         long startupNanos,
         long recoveryTime,
-        boolean hasChain,
-        @Nullable Long notificationNanos,
+        boolean hasChain, boolean hasInput, long outageStalledNanos, long fallbackTime, @Nullable Long notificationNanos,
         @Nullable Long containmentNanos) {
     static SubscriptionFigures measureHistory(RunRecord run, SubscriptionHistory history, long measurementStart) {
         StateHistory states = new StateHistory(history.listReceipts());
@@ -53,8 +55,11 @@ public record SubscriptionFigures(
                         startTime),
                 history.findRecoveryTime(run.faultSpan().to()),
                 reachability.map(Reachability::hasChain).orElse(true),
+ reachability.map(Reachability::hasInput).orElse(true),
+ reachability.map(Reachability::outage).map(outage -> states.measureStalledNanos(Math.min(outage.cutEnd() + Reachability.FALLBACK_START_NANOS, outage.healStart()), outage.healStart())).orElse(0L),
+ states.findFallbackTime(),
                 reachability
-                        .filter(candidate -> lacksAllInput(history.getQuery(), candidate))
+                        .filter(candidate -> losesChainOutput(history.getQuery(), candidate))
                         .map(Reachability::outage)
                         .map(outage -> Timestamps.subtract(
                                 states.findNotificationTime(outage.cutStart()),
@@ -68,10 +73,9 @@ public record SubscriptionFigures(
                         .orElse(null));
     }
 
-    private static boolean lacksAllInput(SkyWatchQuery query, Reachability reachability) {
+    private static boolean losesChainOutput(SkyWatchQuery query, Reachability reachability) {
         Outage outage = reachability.outage();
-        return reachability.unreachableRegions().equals(query.regionIndexes())
-                && outage.healStart() - outage.cutEnd() > query.maxDelayNanos();
+        return (!reachability.hasInput() || !reachability.hasChain()) && outage.healStart() - outage.cutEnd() > query.maxDelayNanos();
     }
 
     private static boolean isUnaffectedBySplit(RunRecord run, SubscriptionHistory history) {

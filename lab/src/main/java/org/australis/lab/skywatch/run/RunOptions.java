@@ -30,8 +30,7 @@ public record RunOptions(
         int burstRate,
         int beamsPerSite,
         LocalClusterOptions cluster,
-        List<SkyWatchQuery> queries,
-        Duration ramp,
+        List<SkyWatchQuery> queries, SubscriberRegions subscriberRegions, Duration ramp,
         Duration warmup,
         Duration faultDuration,
         List<String> restartNodes,
@@ -40,6 +39,13 @@ public record RunOptions(
     private static final int MAX_RATE = 20_000_000;
     private static final int IN_FLIGHT_TICKS = 2;
     private static final int MAX_BEAMS_PER_SITE = 1000;
+
+    /** Where each query has a subscriber. */
+    public enum SubscriberRegions {
+        /** In two opposite regions, and a {@code site_cluster} query also in its own. */
+        MAIN,
+        ALL
+    }
 
     public RunOptions {
         if (rate < 1 || rate > MAX_RATE) {
@@ -72,7 +78,7 @@ public record RunOptions(
 
     public List<SkyWatchQuery> listSubscribedQueries(int regionIndex) {
         return queries.stream()
-                .filter(query -> SkyWatchWorkload.listSubscriberRegions(query, cluster.regionCount())
+                .filter(query -> subscriberRegions == SubscriberRegions.ALL || SkyWatchWorkload.listSubscriberRegions(query, cluster.regionCount())
                         .contains(regionIndex))
                 .toList();
     }

@@ -113,7 +113,7 @@ public enum Scenario {
         return components.size() > 1 ? List.copyOf(components) : List.of();
     }
 
-    boolean splitsRegions() {
+    public boolean splitsRegions() {
         return this == REGION_SPLIT || this == HALF_SPLIT || this == STORM;
     }
 

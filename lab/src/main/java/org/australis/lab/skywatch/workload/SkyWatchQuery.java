@@ -15,4 +15,18 @@ public record SkyWatchQuery(
         String sql,
         long maxDelayNanos,
         boolean scattered,
-        List<Integer> regionIndexes) {}
+        List<Integer> regionIndexes) {
+    private static final String NO_FALLBACK_OPTION = "fallback = 'off'";
+
+    public boolean allowsFallback() {
+        return !sql.contains(NO_FALLBACK_OPTION);
+    }
+
+    public SkyWatchQuery disableFallback() {
+        return withOption(NO_FALLBACK_OPTION);
+    }
+
+    SkyWatchQuery withOption(String option) {
+        return new SkyWatchQuery(name, family, sql.replaceFirst("max_delay = ", option + ", $0"), maxDelayNanos, scattered, regionIndexes);
+    }
+}

@@ -107,13 +107,7 @@ public final class SkyWatchWorkload {
                 .distinct()
                 .map(LocalClusterOptions::formatRegionName)
                 .collect(Collectors.joining(","));
-        return new SkyWatchQuery(
-                query.name(),
-                query.family(),
-                query.sql().replace("WITH (max_delay", "WITH (regions = '" + regionList + "', max_delay"),
-                query.maxDelayNanos(),
-                query.scattered(),
-                query.regionIndexes());
+        return query.withOption("regions = '" + regionList + "'");
     }
 
     private static List<Integer> listOwnRegions(SkyWatchQuery query) {
