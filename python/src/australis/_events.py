@@ -87,6 +87,8 @@ class Status:
 
     state: Literal["stable", "tentative", "correcting", "stalled"]
     missing: list[MissingInput]
+    fallback: bool = False
+    """Whether a fallback head supplies the tentative rows, because no chain of replicas is reachable."""
 
 
 Event = Stable | Tentative | Undo | Status
@@ -95,7 +97,7 @@ Event = Stable | Tentative | Undo | Status
 def decode_event(columns: list[Column], event: JsonObject) -> Event:
     """Convert an event of the HTTP API."""
     if event["type"] == "status":
-        return Status(event["state"], event["missing"])
+        return Status(event["state"], event["missing"], event.get("fallback", False))
     start, end = (None if event[name] is None else pd.Timestamp(event[name]) for name in ("from", "to"))
     if event["type"] == "undo":
         return Undo(start, end)

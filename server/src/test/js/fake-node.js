@@ -79,6 +79,7 @@ function createStatus({ isReachable, statusFields }) {
     name: "q",
     missing: [],
     blockers: [],
+    fallback_heads: [],
     scan_error_count: 0,
     stages: [{ replicas_by_partition: [["a"]] }],
     fragments: isReachable

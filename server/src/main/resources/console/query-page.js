@@ -75,6 +75,14 @@ function createSummary(query) {
     ...(query.scan_error_count > 0
       ? [createError(`${query.scan_error_count} expression errors in the scans yielded NULL.`)]
       : []),
+    ...query.fallback_heads.map((head) =>
+      createElement(
+        "p",
+        {},
+        createBadge(head.state),
+        ` A fallback head on ${head.node} serves ${head.subscriber_count} subscriber(s) that reach no chain of replicas.`,
+      ),
+    ),
     ...listBlockers(query).map((blocker) =>
       createElement(
         "p",

@@ -36,6 +36,7 @@ export type Query = Progress & {
   scan_error_count: number;
   stages: { deadline_nanos: number; replicas_by_partition: string[][] }[];
   fragments: Fragment[];
+  fallback_heads: { node: string; state: State; subscriber_count: number }[];
 };
 export type ClusterNode = {
   name: string;

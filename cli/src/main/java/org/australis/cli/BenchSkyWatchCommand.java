@@ -81,7 +81,8 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
     @Option(
             names = "--subscriber-regions",
             paramLabel = "main|all",
-            description = "Where each query has a subscriber. Default: main, which is r01, the opposite region and that of a site_cluster query.")
+            description =
+                    "Where each query has a subscriber. Default: main, which is r01, the opposite region and that of a site_cluster query.")
     RunOptions.SubscriberRegions subscriberRegions = RunOptions.SubscriberRegions.MAIN;
 
     @Option(names = "--no-fallback", description = "Create the queries with fallback = 'off'.")
@@ -331,7 +332,10 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
                 streamsPerSite,
                 processOptions.createClusterOptions(regionCount, regionNodeCount, WanProfile.RING),
                 SkyWatchWorkload.listQueries(regionCount, workload.queryPattern, workload.queryCount).stream()
-                        .map(query -> SkyWatchWorkload.placeChains(query, queryRegions)).map(query -> disablesFallback ? query.disableFallback() : query).toList(), subscriberRegions,
+                        .map(query -> SkyWatchWorkload.placeChains(query, queryRegions))
+                        .map(query -> disablesFallback ? query.disableFallback() : query)
+                        .toList(),
+                subscriberRegions,
                 ramp,
                 warmup,
                 faultDuration != null ? faultDuration : scenario.getDefaultFaultDuration(),

@@ -126,13 +126,21 @@ final class StatusPrinter {
                 .filter(query -> !query.planProblem().isEmpty())
                 .forEach(query -> output.println("Query " + query.name() + " is outdated: " + query.planProblem()));
         List<List<String>> fallbackHeads = queries.stream()
-                .flatMap(query -> query.fallbackHeads().stream().map(head -> List.of(
-                        query.name(), head.node(), formatEnum(head.state()), String.valueOf(head.subscriberCount()),
-                        Timestamps.format(head.liveFrontier()), describeMissing(head.missing()))))
+                .flatMap(query -> query.fallbackHeads().stream()
+                        .map(head -> List.of(
+                                query.name(),
+                                head.node(),
+                                formatEnum(head.state()),
+                                String.valueOf(head.subscriberCount()),
+                                Timestamps.format(head.liveFrontier()),
+                                describeMissing(head.missing()))))
                 .toList();
         if (!fallbackHeads.isEmpty()) {
             output.println();
-            TextTable.printTable(output, List.of("FALLBACK HEAD OF", "NODE", "STATE", "SUBSCRIBERS", "LIVE", "WAITING FOR"), fallbackHeads);
+            TextTable.printTable(
+                    output,
+                    List.of("FALLBACK HEAD OF", "NODE", "STATE", "SUBSCRIBERS", "LIVE", "WAITING FOR"),
+                    fallbackHeads);
         }
     }
 

@@ -61,7 +61,7 @@ final class SubscribeCommand implements Callable<Integer> {
     @Mixin
     ChangeOptions changeOptions = new ChangeOptions();
 
-    private FeedState reportedState = FeedState.STABLE;
+    private String reportedState = StatusPrinter.formatEnum(FeedState.STABLE);
 
     enum Format {
         JSONL,
@@ -159,10 +159,11 @@ final class SubscribeCommand implements Callable<Integer> {
 
     /** Where standard output has no status events, standard error tells why it is silent. */
     private void reportState(QueryEvent.Status status) {
-        if (status.state() != reportedState) {
-            reportedState = status.state();
+        String state = StatusPrinter.formatEnum(status.state()) + (status.fallback() ? ", from a fallback head" : "");
+        if (!state.equals(reportedState)) {
+            reportedState = state;
             String reason = status.missing().isEmpty() ? "" : ": " + StatusPrinter.describeMissing(status.missing());
-            spec.commandLine().getErr().println(query + " is " + StatusPrinter.formatEnum(status.state()) + reason);
+            spec.commandLine().getErr().println(query + " is " + state + reason);
         }
     }
 

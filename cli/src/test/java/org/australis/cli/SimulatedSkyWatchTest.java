@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Requires the benchmark's gate and every promise. In virtual time, no bound depends on the machine. */
 class SimulatedSkyWatchTest {
@@ -38,7 +39,24 @@ class SimulatedSkyWatchTest {
         assertThat(report.formatFigure("subscriptions_without_chain_count")).isEqualTo("0");
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"STORM", "HALF_SPLIT"})
+    void fallbackHeadsServeTheSubscribersOfEveryRegion(Scenario scenario) throws Exception {
+        BenchmarkReport report = runScenario(scenario, 20, List.of(), RunOptions.SubscriberRegions.ALL);
+
+        assertThat(report.formatFigure("fallback_subscription_count")).asInt().isPositive();
+    }
+
     private BenchmarkReport runScenario(Scenario scenario, int faultSeconds, List<String> queryRegions)
+            throws Exception {
+        return runScenario(scenario, faultSeconds, queryRegions, RunOptions.SubscriberRegions.MAIN);
+    }
+
+    private BenchmarkReport runScenario(
+            Scenario scenario,
+            int faultSeconds,
+            List<String> queryRegions,
+            RunOptions.SubscriberRegions subscriberRegions)
             throws Exception {
         RunOptions options = new RunOptions(
                 scenario,
@@ -50,6 +68,7 @@ class SimulatedSkyWatchTest {
                 SkyWatchWorkload.listQueries(REGION_COUNT, Pattern.compile("_00|alert_01")).stream()
                         .map(query -> SkyWatchWorkload.placeChains(query, queryRegions))
                         .toList(),
+                subscriberRegions,
                 Duration.ZERO,
                 Duration.ofSeconds(4),
                 Duration.ofSeconds(faultSeconds),

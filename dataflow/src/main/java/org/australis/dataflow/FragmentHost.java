@@ -1,6 +1,5 @@
 package org.australis.dataflow;
 
-import org.australis.dataflow.fallback.FallbackHost;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -26,6 +25,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentFailures;
 import org.australis.dataflow.deployment.FragmentId;
+import org.australis.dataflow.fallback.FallbackHost;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.head.HeadHost;
 import org.australis.dataflow.input.InputService;
@@ -104,7 +104,12 @@ public final class FragmentHost {
         input = new InputService(endpoint, catalog);
         replay = new ReplayService(endpoint, input.getCommittedInput(), resources.meter(), queries);
         heads = new HeadHost(endpoint, resources, input, replay);
-        fallbackHeads = new FallbackHost(endpoint, catalog, heads, input, new FallbackHost.Replicas(this::isOverloaded, guard::isStateScarce, this::prepareForScan));
+        fallbackHeads = new FallbackHost(
+                endpoint,
+                catalog,
+                heads,
+                input,
+                new FallbackHost.Replicas(this::isOverloaded, guard::isStateScarce, this::prepareForScan));
         ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
     }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.core.io.Timeouts;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
@@ -65,7 +64,10 @@ final class ReplicaOutput {
                     new LiveBroadcaster(
                             endpoint,
                             Math.min(feed.getStableFrontier(), limit),
-                            isLastStage ? LiveBroadcaster.computeSubscriberHoldNanos(endpoint.timeouts(), entry.maxDelayNanos()) : 0),
+                            isLastStage
+                                    ? LiveBroadcaster.computeSubscriberHoldNanos(
+                                            endpoint.timeouts(), entry.maxDelayNanos())
+                                    : 0),
                     limit,
                     absence.withCause(MissingInput.Cause.UNCOMMITTED),
                     entry.stages().get(id.stage()).deadlineNanos(),
@@ -219,6 +221,4 @@ final class ReplicaOutput {
     void close() {
         gates.forEach(DeliveryGate::close);
     }
-
-    
 }

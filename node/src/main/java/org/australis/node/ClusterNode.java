@@ -103,7 +103,8 @@ public final class ClusterNode {
                 endpoint,
                 catalog,
                 streams,
-                fragments, ingest::listUnrepairedPartitions,
+                fragments,
+                ingest::listUnrepairedPartitions,
                 heapUsedBytes,
                 ingest::findDiskProblem,
                 () -> describeCatalogProblem(voter));

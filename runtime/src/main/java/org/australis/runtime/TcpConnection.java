@@ -1,9 +1,5 @@
 package org.australis.runtime;
 
-import io.netty.channel.ConnectTimeoutException;
-import java.net.ConnectException;
-import io.netty.handler.codec.socksx.v5.Socks5CommandStatus;
-import io.netty.handler.proxy.ProxyConnectException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -11,12 +7,16 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.socksx.v5.Socks5CommandStatus;
+import io.netty.handler.proxy.ProxyConnectException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.Future;
+import java.net.ConnectException;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -159,6 +159,10 @@ final class NodeMetrics {
                         "class",
                         List.of(TrafficClass.values()),
                         trafficClass -> links.unacknowledgedBytes().getOrDefault(trafficClass, 0L)),
+                createGauge(
+                        "australis_fallback_heads",
+                        "Fallback heads that run on this node.",
+                        node.listFallbackStatuses().size()),
                 createGauge("australis_relayed_links", "Links that pass through a relay.", links.relayedLinkCount()),
                 createCounter("australis_wan_sent_bytes", "Frames sent to nodes of other regions.", (double)
                         links.wanSentBytes()),

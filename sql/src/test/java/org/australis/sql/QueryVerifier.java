@@ -1,6 +1,5 @@
 package org.australis.sql;
 
-import org.australis.engine.plan.PlanFusion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -27,6 +26,7 @@ import org.australis.engine.PipelineOptions;
 import org.australis.engine.ScanSelections;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Placement;
+import org.australis.engine.plan.PlanFusion;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.explain.PlanDescriber;

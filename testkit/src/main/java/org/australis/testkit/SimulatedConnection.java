@@ -1,8 +1,8 @@
 package org.australis.testkit;
 
-import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;

@@ -86,11 +86,7 @@ final class SimulatedTransport implements Transport {
         SimulatedTransport remote = target.findTransport();
         Function<Connection, Handler> remoteAcceptor = remote == null ? null : remote.acceptor;
         if (remote == null || remoteAcceptor == null) {
-            events.add(
-                    network.drawDelay(target, process),
-                    scheduler,
-                    true,
-                    () -> connection.notifyRefusal());
+            events.add(network.drawDelay(target, process), scheduler, true, () -> connection.notifyRefusal());
             return;
         }
         SimulatedConnection accepted = remote.createConnection();

@@ -189,6 +189,17 @@ public record QueryEntry(
                 repair);
     }
 
+    public record Shim(org.australis.engine.plan.FallbackMode fallback) {}
+
+    public Shim settings() {
+        return new Shim(org.australis.engine.plan.FallbackMode.SPLIT);
+    }
+
+    public QueryEntry withPlacedPlan(QueryPlan p, List<StageAssignment> s) {
+        return new QueryEntry(
+                id, name, sql, p, keyColumns, start, maxDelayNanos, retentionNanos, dropped, scans, s, span, repair);
+    }
+
     public QueryEntry withStart(long newStart) {
         return new QueryEntry(
                 id,

@@ -85,7 +85,8 @@ public final class AdminClient {
     }
 
     public CompletableFuture<AdminMethods.QueryVersions> describeVersions(String query) {
-        return callIdempotent(AdminMethods.DESCRIBE_VERSIONS, new AdminMethods.VersionsRequest(query, endpoint.region()));
+        return callIdempotent(
+                AdminMethods.DESCRIBE_VERSIONS, new AdminMethods.VersionsRequest(query, endpoint.region()));
     }
 
     public CompletableFuture<AdminMethods.SessionProgress> getSessionProgress(String query) {

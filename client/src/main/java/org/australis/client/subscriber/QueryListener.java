@@ -35,8 +35,6 @@ public interface QueryListener {
     /** Precedes each tentative event with the labels of its versions as they were merged, which have the absent spans of each stream. */
     default void onTentativeLabels(List<Label> labels) {}
 
-    
-
     /** Returns those of the nodes with a replica of the output from which to read. */
     default List<String> selectReplicas(List<String> outputNodes) {
         return outputNodes;

@@ -1,11 +1,11 @@
 package org.australis.client.subscriber;
 
-import java.util.function.Supplier;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -541,7 +541,8 @@ public final class QuerySubscription {
         Supplier<MissingInput> absenceSupplier = () -> describeOutput(description, MissingInput.Cause.ABSENT, frontier);
         statusTracker.recordFallbackCause(live == null ? null : live.findFallbackCause(absenceSupplier));
         if (live != null) {
-            statusTracker.recordStallCause(stallDetector.updateStallCause(live, description.maxDelayNanos(), absenceSupplier));
+            statusTracker.recordStallCause(
+                    stallDetector.updateStallCause(live, description.maxDelayNanos(), absenceSupplier));
         }
     }
 

@@ -90,10 +90,15 @@ final class StatusTracker {
                         MissingInputs.merge(Stream.concat(stalledOn.stream(), outputMissing.stream())
                                 .toList()));
         };
-        if (fallbackCause != null && phase != Phase.STALLED && outputState != FeedState.STABLE) {
-            status = new QueryEvent.Status(status.state(), MissingInputs.merge(Stream.concat(fallbackCause.stream(), status.missing().stream()).toList()), true);
+        if (fallbackCause != null && phase != Phase.STALLED && status.state() != FeedState.STABLE) {
+            status = new QueryEvent.Status(
+                    status.state(),
+                    MissingInputs.merge(Stream.concat(fallbackCause.stream(), status.missing().stream())
+                            .toList()),
+                    true);
         }
-        return status.state() != previous.state() || status.fallback() != previous.fallback()
+        return status.state() != previous.state()
+                || status.fallback() != previous.fallback()
                 || !MissingInputs.haveSameAbsentInput(status.missing(), previous.missing());
     }
 }

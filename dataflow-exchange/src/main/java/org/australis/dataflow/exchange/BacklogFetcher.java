@@ -13,7 +13,6 @@ import org.australis.dataflow.feed.FeedRequest;
 import org.australis.dataflow.feed.LabelCodec;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.transport.Endpoint;
-import org.australis.transport.session.Service;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.SessionHandler;
 import org.australis.transport.session.TrafficClass;
@@ -163,7 +162,8 @@ final class BacklogFetcher implements SessionHandler {
         timeout.recordActivity();
         request = new FeedRequest.Fetch(feedId, from, to);
         if (session == null) {
-            session = endpoint.messenger().connect(upstream.getNodeName(), upstream.getService(), TrafficClass.BULK, this);
+            session = endpoint.messenger()
+                    .connect(upstream.getNodeName(), upstream.getService(), TrafficClass.BULK, this);
             receiver.configureSession(session);
         } else {
             session.send(request::write);

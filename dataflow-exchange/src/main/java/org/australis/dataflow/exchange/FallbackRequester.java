@@ -1,12 +1,13 @@
 package org.australis.dataflow.exchange;
 
-import org.australis.core.time.Timestamps;
-import org.australis.transport.session.Service;
-import org.australis.dataflow.feed.Segment;
-import org.jspecify.annotations.Nullable;
-import org.australis.protocol.feed.MissingInput;
 import java.util.List;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.Segment;
+import org.australis.protocol.feed.MissingInput;
 import org.australis.transport.Endpoint;
+import org.australis.transport.session.Service;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A subscriber's session to a fallback head. It opens while no replica of the last stage has a whole chain, and closes once a replica has all
  * input of the head. The host decides whether the head starts. If it refuses or is silent, the next one is asked.
@@ -47,7 +48,8 @@ final class FallbackRequester {
     }
 
     /** Returns null while no head is requested. */
-    @Nullable Upstream findHead() {
+    @Nullable
+    Upstream findHead() {
         return head;
     }
 
@@ -96,7 +98,10 @@ final class FallbackRequester {
     /** A failed replica has its reason in the catalog, where it also stops a head. */
     private static boolean lacksChain(List<Upstream> replicas) {
         for (Upstream replica : replicas) {
-            if (replica.isResponsive() ? replica.getFailure() != null || replica.listAbsentFragments().isEmpty() : replica.isConnecting()) {
+            if (replica.isResponsive()
+                    ? replica.getFailure() != null
+                            || replica.listAbsentFragments().isEmpty()
+                    : replica.isConnecting()) {
                 return false;
             }
         }
@@ -108,9 +113,10 @@ final class FallbackRequester {
             sampleNanos = endpoint.monotonicNanos();
             sampledFrontier = current.getLiveFrontier();
         }
-        return replicas.stream().anyMatch(replica -> replica.isProducing()
-                && replica.getLiveFrontier() >= sampledFrontier
-                && !replica.lacksInputOf(current.getNewestLabel()));
+        return replicas.stream()
+                .anyMatch(replica -> replica.isProducing()
+                        && replica.getLiveFrontier() >= sampledFrontier
+                        && !replica.lacksInputOf(current.getNewestLabel()));
     }
 
     /** Another host would have to warm up, so a head is given two failure timeouts more than a replica. */

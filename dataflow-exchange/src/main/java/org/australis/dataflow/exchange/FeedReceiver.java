@@ -1,9 +1,7 @@
 package org.australis.dataflow.exchange;
 
-import java.util.stream.Stream;
-import org.australis.transport.session.Service;
-import java.util.Comparator;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -24,6 +23,7 @@ import org.australis.dataflow.feed.StopReason;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.transport.Endpoint;
 import org.australis.transport.SubscriberMemory;
+import org.australis.transport.session.Service;
 import org.australis.transport.session.Session;
 import org.jspecify.annotations.Nullable;
 
@@ -141,8 +141,8 @@ public final class FeedReceiver {
         Map<String, Upstream> obsolete = new LinkedHashMap<>();
         upstreams.forEach(upstream -> obsolete.put(upstream.getNodeName(), upstream));
         upstreams = nodeNames.stream()
-                .map(name ->
-                        Objects.requireNonNullElseGet(obsolete.remove(name), () -> new Upstream(this, endpoint, name, Service.FEED)))
+                .map(name -> Objects.requireNonNullElseGet(
+                        obsolete.remove(name), () -> new Upstream(this, endpoint, name, Service.FEED)))
                 .toList();
         obsolete.values().forEach(Upstream::close);
         // One failed link cuts off such a feed, and a search for a relay takes seconds.
@@ -165,13 +165,13 @@ public final class FeedReceiver {
     }
 
     /**
-     * Returns null unless a fallback head extends the output, and otherwise the fragments that the replicas lack.
+     * Returns null unless a fallback head has output, and otherwise the fragments that the replicas lack.
      *
      * @param absenceSupplier describes the last stage as absent
      */
     public @Nullable List<MissingInput> findFallbackCause(Supplier<MissingInput> absenceSupplier) {
         Upstream head = fallback.findHead();
-        if (head == null || !head.isProducing() || head.getLiveFrontier() <= feed.getStableFrontier()) {
+        if (head == null || !head.isProducing()) {
             return null;
         }
         return upstreams.stream()
@@ -184,7 +184,9 @@ public final class FeedReceiver {
     /** Returns the replicas, and then the fallback head while that has output. */
     private List<Upstream> listProducers() {
         Upstream head = fallback.findHead();
-        return head == null || !head.isProducing() ? upstreams : Stream.concat(upstreams.stream(), Stream.of(head)).toList();
+        return head == null || !head.isProducing()
+                ? upstreams
+                : Stream.concat(upstreams.stream(), Stream.of(head)).toList();
     }
 
     /** Tells the producer that it may discard its output before {@code time}. */
@@ -290,7 +292,8 @@ public final class FeedReceiver {
 
     /** Returns whether some replica gets input, and each that does is behind. */
     public boolean isProducerBehind() {
-        return listProducers().stream().filter(Upstream::isProducing)
+        return listProducers().stream()
+                .filter(Upstream::isProducing)
                 .map(Upstream::isBehind)
                 .reduce(Boolean::logicalAnd)
                 .orElse(false);
@@ -345,7 +348,8 @@ public final class FeedReceiver {
 
     void subscribe(Upstream upstream) {
         if (upstream.isFallbackHead()) {
-            upstream.send(new FeedRequest.Subscribe(feedId, Math.max(feed.getStableFrontier(), fallback.getChainFrontier())));
+            upstream.send(
+                    new FeedRequest.Subscribe(feedId, Math.max(feed.getStableFrontier(), fallback.getChainFrontier())));
             return;
         }
         upstream.send(new FeedRequest.Subscribe(feedId, feed.getStableFrontier()));
@@ -437,7 +441,7 @@ public final class FeedReceiver {
     /** Returns whether a replica with a more complete view is still producing tentative output. */
     private boolean isBetterVersionLikely(Segment segment) {
         for (Upstream upstream : listProducers()) {
- if (upstream.hasMoreInputThan(segment.getLabel())
+            if (upstream.hasMoreInputThan(segment.getLabel())
                     && upstream.getLiveFrontier() > feed.getStableFrontier()
                     && upstream.isProducing()) {
                 return true;

@@ -1,6 +1,5 @@
 package org.australis.dataflow.exchange;
 
-import org.australis.core.io.Timeouts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.australis.core.io.HeapBudget;
+import org.australis.core.io.Timeouts;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.FeedMessage;

@@ -107,7 +107,9 @@ final class Upstream implements SessionHandler {
     /** Returns the fragments on which the replica is stalled, or which its newest segment omits. */
     List<MissingInput> listAbsentFragments() {
         List<MissingInput> missing = stalledOn.isEmpty() ? newestLabel.missing() : stalledOn;
-        return missing.isEmpty() ? missing : missing.stream().filter(MissingInput::isAbsentFragment).toList();
+        return missing.isEmpty()
+                ? missing
+                : missing.stream().filter(MissingInput::isAbsentFragment).toList();
     }
 
     /** Decodes a message of any session to this producer. A fallback head must not affect the record. */
@@ -232,7 +234,8 @@ final class Upstream implements SessionHandler {
                 stalledOn = status.stalledOn();
                 isBehind = status.isBehind();
                 receiver.recordInputOrigin(convertOrigin(status.inputOriginNanos()));
-                receiver.acceptProgress(status.skippedSegments() && (!isFallbackHead() || liveFrontier != Timestamps.BEGINNING));
+                receiver.acceptProgress(
+                        status.skippedSegments() && (!isFallbackHead() || liveFrontier != Timestamps.BEGINNING));
             }
             case FeedMessage.InputOrigin input -> receiver.recordInputOrigin(convertOrigin(input.originNanos()));
             case FeedMessage.Confirm confirmation -> {

@@ -1,31 +1,33 @@
 package org.australis.dataflow.fallback;
 
 import java.io.UncheckedIOException;
-import org.australis.core.time.Timestamps;
-import org.australis.dataflow.feed.StopReason;
-import java.util.Set;
-import org.australis.transport.session.Session;
-import org.australis.engine.plan.QueryPlan;
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.engine.plan.PlanFusion;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.List;
-import org.australis.dataflow.input.InputService;
-import org.australis.dataflow.head.HeadHost;
 import java.util.HashSet;
-import org.australis.protocol.feed.FeedState;
-import org.australis.dataflow.head.FallbackStart;
-import org.australis.dataflow.head.FallbackRun;
-import org.australis.transport.Endpoint;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.feed.StopReason;
+import org.australis.dataflow.head.FallbackRun;
+import org.australis.dataflow.head.FallbackStart;
+import org.australis.dataflow.head.HeadHost;
+import org.australis.dataflow.input.InputService;
+import org.australis.engine.plan.FallbackMode;
+import org.australis.engine.plan.PlanFusion;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.ClusterStatus;
-import org.australis.catalog.Catalog;
-import java.util.function.BooleanSupplier;
-import org.australis.core.AustralisException;
+import org.australis.protocol.feed.FeedState;
+import org.australis.transport.Endpoint;
+import org.australis.transport.session.Session;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The fallback head of one version of a query on this node, from the first request until the last subscriber has left.
  *
@@ -44,7 +46,14 @@ final class FallbackHead {
     private static final long MAX_SILENCE_NANOS = 10 * Timestamps.SECOND;
 
     /** What the heads of a node share. {@code isStateScarce} is that of {@link DeployedQuery}. */
-    record Context(Endpoint endpoint, Catalog catalog, HeadHost heads, InputService input, SplitDetector detector, InputScope scope, BooleanSupplier isStateScarce) {}
+    record Context(
+            Endpoint endpoint,
+            Catalog catalog,
+            HeadHost heads,
+            InputService input,
+            SplitDetector detector,
+            InputScope scope,
+            BooleanSupplier isStateScarce) {}
 
     private final Context context;
     private final Endpoint endpoint;
@@ -106,19 +115,27 @@ final class FallbackHead {
     /** Returns whether the query's {@code fallback} option asks for a head, because this node reaches no replica of some fragment. */
     boolean isNeeded() {
         boolean isAlways = entry.settings().fallback() == FallbackMode.ALWAYS;
-        if (isAlways && !subscribers.isEmpty() && !isAdmitted() && endpoint.monotonicNanos() - requestNanos >= MAX_SILENCE_NANOS) {
+        if (isAlways
+                && !subscribers.isEmpty()
+                && !isAdmitted()
+                && endpoint.monotonicNanos() - requestNanos >= MAX_SILENCE_NANOS) {
             return true;
         }
-        List<List<String>> fragments = entry.stages().stream().flatMap(stage -> stage.replicasByPartition().stream()).toList();
+        List<List<String>> fragments = entry.stages().stream()
+                .flatMap(stage -> stage.replicasByPartition().stream())
+                .toList();
         return fragments.stream().anyMatch(replicas -> replicas.stream().allMatch(this::isCutOff))
-                || fragments.stream().anyMatch(replicas -> (isAlways || replicas.stream().anyMatch(this::isCutOff))
-                        && replicas.stream().allMatch(node -> isCutOff(node) || isDown(node)));
+                || fragments.stream()
+                        .anyMatch(replicas -> (isAlways || replicas.stream().anyMatch(this::isCutOff))
+                                && replicas.stream().allMatch(node -> isCutOff(node) || isDown(node)));
     }
 
     /** Returns whether the head has no subscriber, and none that returns would find it useful. */
     boolean isUnused(boolean isNeeded) {
         long now = endpoint.monotonicNanos();
-        return subscribers.isEmpty() && now >= refusalEndNanos && (!isAdmitted() || !isNeeded || now - lastSubscriberNanos > GRACE_NANOS);
+        return subscribers.isEmpty()
+                && now >= refusalEndNanos
+                && (!isAdmitted() || !isNeeded || now - lastSubscriberNanos > GRACE_NANOS);
     }
 
     /** Makes the subscribers turn to another host. */
@@ -129,7 +146,8 @@ final class FallbackHead {
     /** Opens the readers of the input. */
     void admit() {
         if (fusedQuery == null) {
-            fusedQuery = new DeployedQuery(context.catalog(), fuseEntry(), endpoint.capacities(), context.isStateScarce());
+            fusedQuery =
+                    new DeployedQuery(context.catalog(), fuseEntry(), endpoint.capacities(), context.isStateScarce());
             fusedQuery.update(fusedQuery.getEntry());
         }
         output.getBroadcaster().announceFailure(StopReason.NONE);
@@ -139,14 +157,18 @@ final class FallbackHead {
     /** Compiles the plan and starts the lanes, if the head is starting and its input has arrived. Returns whether it was so. */
     boolean tryStartRun() {
         FallbackStart readyStart = start;
-        FallbackStart.Position position = readyStart == null ? null : readyStart.findPosition(
-                Math.max(requestedFrom, output.getBroadcaster().getLiveFrontier()), context.scope()::containsRegion);
+        FallbackStart.Position position = readyStart == null
+                ? null
+                : readyStart.findPosition(
+                        Math.max(requestedFrom, output.getBroadcaster().getLiveFrontier()),
+                        context.scope()::containsRegion);
         if (readyStart == null || position == null) {
             return false;
         }
         LOG.info("Starting a fallback head of query {} at {}", entry.name(), Timestamps.format(position.outputFrom()));
         lastTimelyNanos = endpoint.monotonicNanos();
-        runGuarded(() -> run = context.heads().startFallbackRun(Objects.requireNonNull(fusedQuery), context.input(), position, output));
+        runGuarded(() -> run = context.heads()
+                .startFallbackRun(Objects.requireNonNull(fusedQuery), context.input(), position, output));
         readyStart.close();
         start = null;
         return true;
@@ -159,7 +181,8 @@ final class FallbackHead {
         if (query != null) {
             runGuarded(() -> {
                 query.update(fuseEntry());
-                if ((start != null && !query.isCurrent(start.getStreams())) || (run != null && !run.tryUpdateStreams())) {
+                if ((start != null && !query.isCurrent(start.getStreams()))
+                        || (run != null && !run.tryUpdateStreams())) {
                     stopRun();
                     openStart();
                 }
@@ -177,8 +200,15 @@ final class FallbackHead {
 
     /** Returns null unless the head is running. */
     ClusterStatus.@Nullable FallbackStatus findStatus() {
-        return run == null ? null : new ClusterStatus.FallbackStatus(entry.id(), endpoint.name(),
-                output.isStalled() ? FeedState.STALLED : FeedState.TENTATIVE, subscribers.size(), output.getBroadcaster().getLiveFrontier(), output.getMissingAtLiveFrontier());
+        return run == null
+                ? null
+                : new ClusterStatus.FallbackStatus(
+                        entry.id(),
+                        endpoint.name(),
+                        output.isStalled() ? FeedState.STALLED : FeedState.TENTATIVE,
+                        subscribers.size(),
+                        output.getBroadcaster().getLiveFrontier(),
+                        output.getMissingAtLiveFrontier());
     }
 
     void close() {
@@ -195,12 +225,15 @@ final class FallbackHead {
         output.getBroadcaster().setBehind(currentRun.isOverloaded());
         lastTimelyNanos = currentRun.isOutputLate(entry.maxDelayNanos()) ? lastTimelyNanos : now;
         if (now - lastTimelyNanos > GRACE_NANOS) {
-            throw new AustralisException(AustralisException.Code.UNAVAILABLE, "its output has missed max_delay for " + Durations.formatDuration(GRACE_NANOS));
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "its output has missed max_delay for " + Durations.formatDuration(GRACE_NANOS));
         }
     }
 
     private void openStart() {
-        start = new FallbackStart(endpoint.environment(), context.input(), Objects.requireNonNull(fusedQuery), requestNanos);
+        start = new FallbackStart(
+                endpoint.environment(), context.input(), Objects.requireNonNull(fusedQuery), requestNanos);
     }
 
     private void stopRun() {
@@ -237,13 +270,21 @@ final class FallbackHead {
 
     /** The first stage's deadline leaves time for the whole plan. */
     private QueryEntry fuseEntry() {
-        long deadlineNanos = entry.stages().stream().mapToLong(QueryEntry.StageAssignment::deadlineNanos).min().orElseThrow();
-        QueryPlan plan = fusedQuery == null ? PlanFusion.fuseStages(entry.plan()) : fusedQuery.getEntry().plan();
-        return entry.withPlacedPlan(plan, List.of(new QueryEntry.StageAssignment(deadlineNanos, List.of(List.of(endpoint.name())))));
+        long deadlineNanos = entry.stages().stream()
+                .mapToLong(QueryEntry.StageAssignment::deadlineNanos)
+                .min()
+                .orElseThrow();
+        QueryPlan plan = fusedQuery == null
+                ? PlanFusion.fuseStages(entry.plan())
+                : fusedQuery.getEntry().plan();
+        return entry.withPlacedPlan(
+                plan, List.of(new QueryEntry.StageAssignment(deadlineNanos, List.of(List.of(endpoint.name())))));
     }
 
     private boolean isCutOff(String node) {
-        return endpoint.config().hasNode(node) && context.detector().probeRegion(endpoint.config().findRegion(node)) == SplitDetector.RegionState.CUT_OFF;
+        return endpoint.config().hasNode(node)
+                && context.detector().probeRegion(endpoint.config().findRegion(node))
+                        == SplitDetector.RegionState.CUT_OFF;
     }
 
     private boolean isDown(String node) {

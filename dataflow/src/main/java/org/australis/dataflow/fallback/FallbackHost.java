@@ -1,28 +1,30 @@
 package org.australis.dataflow.fallback;
 
-import org.australis.core.wire.WireReader;
-import org.australis.transport.session.SessionHandler;
-import org.australis.transport.session.Session;
-import org.australis.transport.session.Service;
-import org.australis.core.io.Scheduler;
-import org.australis.catalog.metadata.QueryFailures;
-import org.australis.catalog.metadata.QueryEntry;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
-import org.australis.dataflow.input.InputService;
-import org.australis.dataflow.head.HeadHost;
-import org.australis.dataflow.feed.FeedRequest;
-import org.australis.transport.Endpoint;
-import java.util.Comparator;
-import org.australis.protocol.admin.ClusterStatus;
-import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.Catalog;
-import java.util.function.BooleanSupplier;
-import org.australis.dataflow.exchange.BacklogSender;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryFailures;
+import org.australis.core.io.Scheduler;
+import org.australis.core.wire.WireReader;
+import org.australis.dataflow.exchange.BacklogSender;
+import org.australis.dataflow.feed.FeedRequest;
+import org.australis.dataflow.head.HeadHost;
+import org.australis.dataflow.input.InputService;
+import org.australis.engine.plan.FallbackMode;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.transport.Endpoint;
+import org.australis.transport.session.Service;
+import org.australis.transport.session.Session;
+import org.australis.transport.session.SessionHandler;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Starts and ends the fallback heads of one node, and serves their output. A subscriber only requests a head. The host starts it if it
  * finds the replicas unreachable itself, so a slow or paused subscriber or replica starts none. Without a request, the host does no work.
@@ -70,7 +72,10 @@ public final class FallbackHost {
 
     /** Returns the heads that are running. */
     public List<ClusterStatus.FallbackStatus> listStatuses() {
-        return headsByQueryId.values().stream().map(FallbackHead::findStatus).filter(Objects::nonNull).toList();
+        return headsByQueryId.values().stream()
+                .map(FallbackHead::findStatus)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void applyCatalog(CatalogSnapshot snapshot) {
@@ -133,12 +138,14 @@ public final class FallbackHost {
             stopPolling();
             return;
         }
-        if (scope.updateRegions(headsByQueryId.values().stream().anyMatch(FallbackHead::isAdmitted), !neededHeads.isEmpty())) {
+        if (scope.updateRegions(
+                headsByQueryId.values().stream().anyMatch(FallbackHead::isAdmitted), !neededHeads.isEmpty())) {
             input.applyCatalog(catalog.getSnapshot());
         }
         detector.removeUnusedProbes();
         if (scope.isKnown()) {
-            admitHeads(neededHeads.stream().filter(FallbackHead::awaitsAdmission).toList());
+            admitHeads(
+                    neededHeads.stream().filter(FallbackHead::awaitsAdmission).toList());
         }
         if (!isStartScheduled) {
             startNextRun();
@@ -151,7 +158,8 @@ public final class FallbackHost {
             return;
         }
         if (replicas.isOverloaded().getAsBoolean() || replicas.isStateScarce().getAsBoolean()) {
-            heads.forEach(head -> head.refuseSubscribers("node " + endpoint.name() + " lacks processing time or memory"));
+            heads.forEach(
+                    head -> head.refuseSubscribers("node " + endpoint.name() + " lacks processing time or memory"));
         } else {
             replicas.admissionListener().run();
             heads.forEach(FallbackHead::admit);
@@ -190,7 +198,8 @@ public final class FallbackHost {
         public void onMessage(Session session, WireReader message) {
             switch (FeedRequest.read(message)) {
                 case FeedRequest.Subscribe request when subscribedHead == null -> subscribe(session, request);
-                case FeedRequest.Fetch request when headsByQueryId.get(request.feed().queryId()) instanceof FallbackHead head -> {
+                case FeedRequest.Fetch request
+                when headsByQueryId.get(request.feed().queryId()) instanceof FallbackHead head -> {
                     transfer = head.getOutput().createTransfer(session, request.from(), request.to());
                     transfer.onWritable();
                 }

@@ -1,22 +1,23 @@
 package org.australis.dataflow.fallback;
 
+import java.util.List;
+import java.util.function.Consumer;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.exchange.BacklogSender;
+import org.australis.dataflow.exchange.FeedCursor;
+import org.australis.dataflow.exchange.LiveBroadcaster;
+import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.feed.StopReason;
 import org.australis.dataflow.stage.StageOutput;
-import org.australis.core.time.Span;
-import org.australis.transport.session.Session;
-import org.australis.dataflow.feed.Segment;
-import org.australis.catalog.metadata.QueryEntry;
-import org.jspecify.annotations.Nullable;
-import org.australis.protocol.feed.MissingInput;
-import org.australis.dataflow.exchange.LiveBroadcaster;
-import java.util.List;
-import org.australis.dataflow.exchange.FeedCursor;
-import org.australis.dataflow.feed.Feed;
-import org.australis.transport.Endpoint;
 import org.australis.dataflow.step.EncodedBucket;
-import java.util.function.Consumer;
-import org.australis.dataflow.exchange.BacklogSender;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.transport.Endpoint;
+import org.australis.transport.session.Session;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The feed of a fallback head, with its subscribers. It outlasts the head's runs. Its segments are in files that are never synced, from which
  * slow and new subscribers fetch.
@@ -46,8 +47,12 @@ final class FallbackOutput implements StageOutput {
         this.failureListener = failureListener;
         maxDelayNanos = query.maxDelayNanos();
         directory = ROOT_DIRECTORY + "/" + query.id();
-        absence = List.of(MissingInput.ofFallbackHead(query.resolveQueryName(), query.start()).withCause(MissingInput.Cause.ABSENT));
-        broadcaster = new LiveBroadcaster(endpoint, Timestamps.BEGINNING, LiveBroadcaster.computeSubscriberHoldNanos(endpoint.timeouts(), maxDelayNanos));
+        absence = List.of(MissingInput.ofFallbackHead(query.resolveQueryName(), query.start())
+                .withCause(MissingInput.Cause.ABSENT));
+        broadcaster = new LiveBroadcaster(
+                endpoint,
+                Timestamps.BEGINNING,
+                LiveBroadcaster.computeSubscriberHoldNanos(endpoint.timeouts(), maxDelayNanos));
         broadcaster.setStalledOn(absence);
     }
 
@@ -60,7 +65,11 @@ final class FallbackOutput implements StageOutput {
     }
 
     BacklogSender createTransfer(Session session, long from, long to) {
-        return new BacklogSender(endpoint.scheduler(), session, new FeedCursor(getFeeds().getFirst(), from, to, List::of, () -> isClosed, time -> time, failureListener));
+        return new BacklogSender(
+                endpoint.scheduler(),
+                session,
+                new FeedCursor(
+                        getFeeds().getFirst(), from, to, List::of, () -> isClosed, time -> time, failureListener));
     }
 
     void recordRunEnd() {

@@ -1,15 +1,17 @@
 package org.australis.dataflow.fallback;
 
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.PartitionEntry;
-import org.australis.catalog.metadata.NodeEntry;
-import java.util.Map;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.HashMap;
 import java.util.Comparator;
-import org.australis.core.config.ClusterConfig;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.NodeEntry;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.config.ClusterConfig;
+import org.australis.engine.plan.FallbackMode;
+
 /**
  * Selects the nodes of a region that its subscribers ask for fallback heads. It is a function of the catalog, so the subscribers of a query
  * share one head, and differing copies of the catalog cause only a duplicate. Few nodes host all heads, so that those share their input.
@@ -32,23 +34,29 @@ public final class FallbackPlacement {
 
     /** Returns up to three nodes of {@code region} in order of preference, or none if the query has no fallback heads. */
     public List<String> listHosts(CatalogSnapshot snapshot, QueryEntry query, String region) {
-        if (query.settings().fallback() == FallbackMode.OFF || !config.listRegions().contains(region)) {
+        if (query.settings().fallback() == FallbackMode.OFF
+                || !config.listRegions().contains(region)) {
             return List.of();
         }
         if (snapshot.getVersion() != catalogVersion) {
             countRoles(snapshot);
         }
-        List<String> nodes = nodesByRegion.computeIfAbsent(region, _ -> config.listNodeNames(region).stream()
-                .filter(node -> NodeEntry.isActive(snapshot, node))
-                .sorted(Comparator.comparingInt(node -> roleCountsByNode.getOrDefault(node, 0)))
-                .toList());
+        List<String> nodes = nodesByRegion.computeIfAbsent(
+                region,
+                _ -> config.listNodeNames(region).stream()
+                        .filter(node -> NodeEntry.isActive(snapshot, node))
+                        .sorted(Comparator.comparingInt(node -> roleCountsByNode.getOrDefault(node, 0)))
+                        .toList());
         if (nodes.isEmpty()) {
             return nodes;
         }
         int usedNodeCount = Math.clamp(Math.ceilDiv(queryCount, HEADS_PER_HOST), 1, nodes.size());
         int firstIndex = Math.floorMod(query.name().hashCode(), usedNodeCount);
         // The heads of a failed host move together, to a node that has none if there is one.
-        return IntStream.concat(IntStream.of(firstIndex), IntStream.range(0, nodes.size()).map(offset -> (firstIndex + usedNodeCount + offset) % nodes.size()))
+        return IntStream.concat(
+                        IntStream.of(firstIndex),
+                        IntStream.range(0, nodes.size())
+                                .map(offset -> (firstIndex + usedNodeCount + offset) % nodes.size()))
                 .distinct()
                 .limit(HOST_COUNT)
                 .mapToObj(nodes::get)
@@ -60,7 +68,9 @@ public final class FallbackPlacement {
         catalogVersion = snapshot.getVersion();
         roleCountsByNode.clear();
         nodesByRegion.clear();
-        List<QueryEntry> queries = snapshot.list(QueryEntry.KIND).stream().filter(query -> !query.dropped()).toList();
+        List<QueryEntry> queries = snapshot.list(QueryEntry.KIND).stream()
+                .filter(query -> !query.dropped())
+                .toList();
         queryCount = queries.size();
         queries.stream()
                 .flatMap(query -> query.stages().stream())

@@ -1,10 +1,11 @@
 package org.australis.dataflow.fallback;
 
-import java.util.Set;
-import java.util.Map;
-import java.util.HashSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import org.australis.transport.Endpoint;
+
 /**
  * The regions whose input the fallback heads of a node read. A region that returns while heads run is added only if they are still needed
  * some seconds later. Otherwise every host would fetch all regions at healing, when the correction needs the links and the cores.
@@ -49,7 +50,9 @@ final class InputScope {
                 continue;
             }
             long answerDurationNanos = now - firstAnswerNanosByRegion.computeIfAbsent(region, _ -> now);
-            if (!isInUse || (isHeadNeeded && answerDurationNanos >= endpoint.timeouts().sessionTimeoutNanos())) {
+            if (!isInUse
+                    || (isHeadNeeded
+                            && answerDurationNanos >= endpoint.timeouts().sessionTimeoutNanos())) {
                 hasChanged |= regions.add(region);
             }
         }

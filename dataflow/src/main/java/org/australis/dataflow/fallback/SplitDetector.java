@@ -1,18 +1,19 @@
 package org.australis.dataflow.fallback;
 
-import org.australis.core.io.Transport;
-import org.australis.catalog.placement.RegionTopology;
-import org.jspecify.annotations.Nullable;
-import org.australis.protocol.admin.NodeMethods;
-import org.australis.catalog.metadata.NodeEntry;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import org.australis.transport.Endpoint;
-import java.util.Collections;
-import org.australis.catalog.Catalog;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.metadata.NodeEntry;
+import org.australis.catalog.placement.RegionTopology;
+import org.australis.core.io.Transport;
+import org.australis.protocol.admin.NodeMethods;
+import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Tells a split from a fault of processes, by TCP connections that carry no frame. The kernel of a paused or overloaded node accepts
  * them, and that of a killed node refuses them. Only a split, or a machine without power, leaves them unanswered.
@@ -50,7 +51,9 @@ final class SplitDetector {
     }
 
     NodeState probeNode(String node) {
-        return node.equals(endpoint.name()) ? NodeState.ACCEPTS : probesByNode.computeIfAbsent(node, Probe::new).pollState();
+        return node.equals(endpoint.name())
+                ? NodeState.ACCEPTS
+                : probesByNode.computeIfAbsent(node, Probe::new).pollState();
     }
 
     /** A region is cut off if none of a few of its nodes accepts or refuses a connection. */
@@ -58,7 +61,9 @@ final class SplitDetector {
         if (region.equals(endpoint.region())) {
             return RegionState.ANSWERS;
         }
-        List<NodeState> states = probedNodesByRegion.computeIfAbsent(region, this::selectNodes).stream().map(this::probeNode).toList();
+        List<NodeState> states = probedNodesByRegion.computeIfAbsent(region, this::selectNodes).stream()
+                .map(this::probeNode)
+                .toList();
         if (states.contains(NodeState.ACCEPTS) || states.contains(NodeState.REFUSES)) {
             return RegionState.ANSWERS;
         }
@@ -68,7 +73,9 @@ final class SplitDetector {
     /** Forgets the nodes for which nobody has asked within a period, since their states are outdated. */
     void removeUnusedProbes() {
         long minUseNanos = getNanos() - periodNanos;
-        probesByNode.values().stream().filter(probe -> probe.lastUseNanos < minUseNanos).forEach(Probe::closeAttempt);
+        probesByNode.values().stream()
+                .filter(probe -> probe.lastUseNanos < minUseNanos)
+                .forEach(Probe::closeAttempt);
         probesByNode.values().removeIf(probe -> probe.lastUseNanos < minUseNanos);
     }
 
@@ -102,7 +109,8 @@ final class SplitDetector {
 
         Probe(String node) {
             this.node = node;
-            long roundTripNanos = new RegionTopology(endpoint.config(), catalog).getRoundTripNanos(endpoint.region(), endpoint.config().findRegion(node));
+            long roundTripNanos = new RegionTopology(endpoint.config(), catalog)
+                    .getRoundTripNanos(endpoint.region(), endpoint.config().findRegion(node));
             long failureTimeoutNanos = endpoint.timeouts().failureTimeoutNanos();
             timeoutNanos = failureTimeoutNanos + Math.max(failureTimeoutNanos, 2 * roundTripNanos);
         }

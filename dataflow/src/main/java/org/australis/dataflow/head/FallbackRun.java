@@ -1,17 +1,18 @@
 package org.australis.dataflow.head;
 
-import org.australis.core.time.Timestamps;
-import org.australis.dataflow.stage.StageOutput;
-import org.australis.core.time.Span;
-import org.australis.engine.plan.QueryPlan;
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.dataflow.chain.PlanFragment;
-import org.australis.engine.plan.OutputGrid;
-import org.australis.protocol.feed.MissingInput;
 import java.util.List;
-import org.australis.dataflow.step.LaneMemory;
-import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.AustralisException;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.chain.PlanFragment;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.stage.StageOutput;
+import org.australis.dataflow.step.LaneMemory;
+import org.australis.engine.plan.OutputGrid;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.feed.MissingInput;
+
 /**
  * The lanes of a fallback head. They run the whole plan. The stable lane of their {@link LaneSet} is an empty root that never steps, so
  * no output becomes stable or is confirmed.
@@ -37,17 +38,32 @@ public final class FallbackRun implements LaneHooks, LaneMemory.Holder {
         this.output = output;
         QueryEntry entry = query.getEntry();
         outputFrom = Math.max(start.outputFrom(), entry.computeRecordStart());
-        HeadProgram program = HeadProgram.compileScans(query, PlanFragment.FIRST,
-                query.compile(new QueryPlan.StageInput(false, 0), MissingInput.ofFallbackHead(entry.resolveQueryName(), outputFrom)));
+        HeadProgram program = HeadProgram.compileScans(
+                query,
+                PlanFragment.FIRST,
+                query.compile(
+                        new QueryPlan.StageInput(false, 0),
+                        MissingInput.ofFallbackHead(entry.resolveQueryName(), outputFrom)));
         long lookback = program.getMaxLookback();
         coldSpan = new Span(
                 Timestamps.subtract(outputFrom, lookback <= LaneSet.HORIZON ? lookback : LaneSet.HORIZON / 2),
                 Math.max(start.liveFrontier(), outputFrom + 1));
         LaneOperators root = LaneOperators.createEmpty(program, outputFrom, Timestamps.BEGINNING);
-        union = new SUnion(context.input(), query, program.listScanIndexes(), entry.stages().getFirst().deadlineNanos(), context.ticker()::requestTick, this);
+        union = new SUnion(
+                context.input(),
+                query,
+                program.listScanIndexes(),
+                entry.stages().getFirst().deadlineNanos(),
+                context.ticker()::requestTick,
+                this);
         limitHistory();
-        driver = new LaneDriver(context, union, program, OutputGrid.find(entry.plan()),
-                new LaneState(new Lane(lookback, root.findInputStart(), outputFrom), root, 0), output);
+        driver = new LaneDriver(
+                context,
+                union,
+                program,
+                OutputGrid.find(entry.plan()),
+                new LaneState(new Lane(lookback, root.findInputStart(), outputFrom), root, 0),
+                output);
         lanes = driver.getStates().getLanes();
         // No stable lane is on its way, so the first lane begins its warm-up without waiting for a deadline.
         lanes.recordDeadline(union.getStreams(), outputFrom, outputFrom + 1);
@@ -148,7 +164,8 @@ public final class FallbackRun implements LaneHooks, LaneMemory.Holder {
     @Override
     public void discardTentativeState() {
         driver.close();
-        onMemoryFailure(new AustralisException(AustralisException.Code.LIMIT_EXCEEDED, "the node lacks memory for its state"));
+        onMemoryFailure(
+                new AustralisException(AustralisException.Code.LIMIT_EXCEEDED, "the node lacks memory for its state"));
     }
 
     /** The failure closes this run, which must not happen while {@link LaneMemory} iterates over its holders. */

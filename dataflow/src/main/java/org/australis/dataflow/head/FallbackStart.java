@@ -1,15 +1,16 @@
 package org.australis.dataflow.head;
 
-import org.australis.core.time.Timestamps;
-import org.australis.dataflow.input.ScanReader;
-import org.australis.catalog.metadata.QueryStreams;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import org.australis.dataflow.input.InputProvider;
-import org.australis.core.io.Environment;
-import org.australis.dataflow.deployment.DeployedQuery;
 import java.util.BitSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.australis.catalog.metadata.QueryStreams;
+import org.australis.core.io.Environment;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.input.InputProvider;
+import org.australis.dataflow.input.ScanReader;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Observes the live input of a query until it shows where a {@link FallbackRun} can begin. A node without a replica knows no event
  * time. Its readers also make the members send their recent rows before the run needs them.
@@ -35,9 +36,14 @@ public final class FallbackStart implements ScanReader.Listener {
     /** {@code requestNanos} is when the first subscriber asked for the head. */
     public FallbackStart(Environment environment, InputProvider input, DeployedQuery query, long requestNanos) {
         this.environment = environment;
-        // The request follows the fault by the failure timeout, and the output of the input just before the fault was in flight.
+        // The request follows the fault by the failure timeout, and the output of the input just before the fault was
+        // in flight.
         minOriginNanos = requestNanos - 3 * environment.timeouts().failureTimeoutNanos();
-        inputs = new ScanInputs(input, query, IntStream.range(0, query.getEntry().scans().size()).boxed().toList(), this);
+        inputs = new ScanInputs(
+                input,
+                query,
+                IntStream.range(0, query.getEntry().scans().size()).boxed().toList(),
+                this);
     }
 
     /**
@@ -49,12 +55,18 @@ public final class FallbackStart implements ScanReader.Listener {
         if (liveFrom == Timestamps.END) {
             return null;
         }
-        long outputFrom = Math.min(undeliveredFrom, Math.max(requestedFrom, Timestamps.subtract(liveFrom, MAX_DISTANCE_BEFORE_LIVE_INPUT)));
-        outputFrom = Math.clamp(outputFrom, Timestamps.MIN_ROW_TIME, Math.max(Timestamps.MIN_ROW_TIME, liveFrontier - 1));
+        long outputFrom = Math.min(
+                undeliveredFrom,
+                Math.max(requestedFrom, Timestamps.subtract(liveFrom, MAX_DISTANCE_BEFORE_LIVE_INPUT)));
+        outputFrom =
+                Math.clamp(outputFrom, Timestamps.MIN_ROW_TIME, Math.max(Timestamps.MIN_ROW_TIME, liveFrontier - 1));
         BitSet unavailable = inputs.findCoverage(outputFrom, outputFrom + 1).unavailable();
         boolean awaitsRegion = inputs.getIndex().getRegions().stream()
-                .anyMatch(region -> isReachable.test(region.name()) && region.knownStreams().intersects(unavailable));
-        return awaitsRegion && environment.clock().monotonicNanos() - firstSpanNanos < 2 * environment.timeouts().failureTimeoutNanos()
+                .anyMatch(region ->
+                        isReachable.test(region.name()) && region.knownStreams().intersects(unavailable));
+        return awaitsRegion
+                        && environment.clock().monotonicNanos() - firstSpanNanos
+                                < 2 * environment.timeouts().failureTimeoutNanos()
                 ? null
                 : new Position(outputFrom, liveFrontier);
     }

@@ -1,12 +1,12 @@
 package org.australis.dataflow.head;
 
-import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.chain.ChainHost;
 import org.australis.dataflow.chain.PlanFragment;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.input.InputProvider;
 import org.australis.dataflow.replay.ReplayService;
+import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.stage.StageRuntime;
 import org.australis.dataflow.step.StepResources;
 import org.australis.transport.Endpoint;
@@ -24,7 +24,8 @@ public final class HeadHost {
     }
 
     /** Starts a fallback head of {@code query}, which has one stage. It reads {@code input}, and has output from {@code start} on. */
-    public FallbackRun startFallbackRun(DeployedQuery query, InputProvider input, FallbackStart.Position start, StageOutput output) {
+    public FallbackRun startFallbackRun(
+            DeployedQuery query, InputProvider input, FallbackStart.Position start, StageOutput output) {
         return new FallbackRun(context.withNewTicker().withInput(input), query, start, output);
     }
 

@@ -1,7 +1,7 @@
 package org.australis.dataflow.head;
 
-import org.australis.core.time.Span;
 import java.util.Map;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.InputRows;
 import org.australis.dataflow.step.EncodedBucket;

@@ -1,8 +1,8 @@
 package org.australis.dataflow.head;
 
+import java.util.BitSet;
 import org.australis.core.time.Span;
 import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
 
 /** What the lane rule knows about the streams of a query. */
 interface LaneInput {

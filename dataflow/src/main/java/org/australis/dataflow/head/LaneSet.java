@@ -1,6 +1,5 @@
 package org.australis.dataflow.head;
 
-import org.australis.core.time.Span;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 

@@ -1,19 +1,19 @@
 package org.australis.dataflow.head;
 
-import org.australis.core.time.Span;
-import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.australis.catalog.metadata.QueryStreams;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.input.InputProvider;
 import org.australis.dataflow.input.ScanReader;
 import org.australis.ingest.state.Coverage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only serializing input operator of a chain. It reduces the source streams of all scans to the frontiers, the coverage and the

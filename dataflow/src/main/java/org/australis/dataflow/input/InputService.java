@@ -1,11 +1,11 @@
 package org.australis.dataflow.input;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
@@ -130,9 +130,13 @@ public final class InputService implements InputProvider {
      * regions that pass {@code regionFilter}. {@link #applyCatalog} applies a change of the filter.
      */
     public InputService restrictToRegions(Predicate<String> regionFilter) {
-        return new InputService(endpoint, (partition, queryId) -> directory.listCandidates(partition, queryId).stream()
-                .filter(node -> regionFilter.test(partition.region()) && regionFilter.test(endpoint.config().findRegion(node)))
-                .toList(), memory);
+        return new InputService(
+                endpoint,
+                (partition, queryId) -> directory.listCandidates(partition, queryId).stream()
+                        .filter(node -> regionFilter.test(partition.region())
+                                && regionFilter.test(endpoint.config().findRegion(node)))
+                        .toList(),
+                memory);
     }
 
     public CommittedInput getCommittedInput() {

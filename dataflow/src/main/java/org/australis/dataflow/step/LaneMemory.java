@@ -170,9 +170,10 @@ public final class LaneMemory {
         if (!isOverQuota.getAsBoolean()) {
             return;
         }
-        PriorityQueue<Candidate> candidates = new PriorityQueue<>(
-                Comparator.<Candidate, Boolean>comparing(candidate -> candidate.byteCount() > 0 && candidate.holder().isDiscardedFirst())
-                .thenComparingLong(Candidate::byteCount).reversed());
+        PriorityQueue<Candidate> candidates = new PriorityQueue<>(Comparator.<Candidate, Boolean>comparing(candidate ->
+                        candidate.byteCount() > 0 && candidate.holder().isDiscardedFirst())
+                .thenComparingLong(Candidate::byteCount)
+                .reversed());
         usageByHolder.forEach((holder, usage) -> candidates.add(new Candidate(holder, measure.applyAsLong(usage))));
         while (!candidates.isEmpty() && candidates.element().byteCount() > 0 && isOverQuota.getAsBoolean()) {
             Candidate largest = candidates.remove();

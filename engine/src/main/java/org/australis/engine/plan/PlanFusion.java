@@ -1,11 +1,11 @@
 package org.australis.engine.plan;
 
+import java.lang.reflect.RecordComponent;
+import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.lang.reflect.RecordComponent;
 
 /** Turns a stored plan into one that a single node can run, without the planner. */
 public final class PlanFusion {
@@ -18,20 +18,30 @@ public final class PlanFusion {
         }
         QueryPlan.Stage lastStage = plan.stages().getLast();
         QueryPlan.Stage fusedStage = new QueryPlan.Stage(
-                IntStream.range(0, plan.scans().size()).mapToObj(scan -> new QueryPlan.StageInput(true, scan)).toList(),
+                IntStream.range(0, plan.scans().size())
+                        .mapToObj(scan -> new QueryPlan.StageInput(true, scan))
+                        .toList(),
                 substituteInputs(plan, lastStage, lastStage.root()),
                 1,
                 computeLookback(plan, lastStage),
                 lastStage.outputKeys());
-        return new QueryPlan(plan.schema(), plan.scans(), List.of(fusedStage), plan.referenceTables(), plan.startLookback(), plan.startDuration());
+        return new QueryPlan(
+                plan.schema(),
+                plan.scans(),
+                List.of(fusedStage),
+                plan.referenceTables(),
+                plan.startLookback(),
+                plan.startDuration());
     }
 
     /** Returns the largest sum of the lookbacks along a path of stages that ends with {@code stage}. */
     private static long computeLookback(QueryPlan plan, QueryPlan.Stage stage) {
-        return Timestamps.add(stage.lookback(), stage.inputs().stream()
-                .filter(input -> !input.scan())
-                .mapToLong(input -> computeLookback(plan, plan.stages().get(input.index())))
-                .reduce(0, Math::max));
+        return Timestamps.add(
+                stage.lookback(),
+                stage.inputs().stream()
+                        .filter(input -> !input.scan())
+                        .mapToLong(input -> computeLookback(plan, plan.stages().get(input.index())))
+                        .reduce(0, Math::max));
     }
 
     /** Replaces each port of {@code stage} below {@code node} by the operators of its producing stage, or by the index of its scan. */
@@ -65,7 +75,8 @@ public final class PlanFusion {
             }
             return node.getClass().getDeclaredConstructor(types).newInstance(values);
         } catch (ReflectiveOperationException exception) {
-            throw new IllegalStateException("cannot copy a plan node of type " + node.getClass().getSimpleName(), exception);
+            throw new IllegalStateException(
+                    "cannot copy a plan node of type " + node.getClass().getSimpleName(), exception);
         }
     }
 }

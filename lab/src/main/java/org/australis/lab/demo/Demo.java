@@ -50,6 +50,7 @@ public final class Demo {
                 SkyWatchTraffic.BEAMS_PER_SITE,
                 cluster,
                 SkyWatchWorkload.listQueries(REGION_COUNT, QUERY_NAMES),
+                RunOptions.SubscriberRegions.MAIN,
                 Duration.ZERO,
                 WARMUP,
                 SPLIT_DURATION,

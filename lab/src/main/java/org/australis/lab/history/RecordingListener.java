@@ -37,7 +37,10 @@ record RecordingListener(SubscriberLog log, RunClock clock) implements QueryList
                                 "");
                     case QueryEvent.Undo(long from, long to) ->
                         new Observation(elapsed, Observation.Type.UNDO, from, to, List.of(), List.of(), "");
-                    case QueryEvent.Status(FeedState state, List<MissingInput> missing, boolean _) -> new Observation(elapsed, Observation.Type.STATUS,
+                    case QueryEvent.Status(FeedState state, List<MissingInput> missing, boolean _) ->
+                        new Observation(
+                                elapsed,
+                                Observation.Type.STATUS,
                                 0,
                                 0,
                                 List.of(),

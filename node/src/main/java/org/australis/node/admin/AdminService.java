@@ -1,7 +1,5 @@
 package org.australis.node.admin;
 
-import java.util.stream.Stream;
-import org.australis.dataflow.fallback.FallbackPlacement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -11,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
@@ -23,6 +22,7 @@ import org.australis.catalog.metadata.TableIdentityEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.AlertTiming;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.fallback.FallbackPlacement;
 import org.australis.engine.plan.Monotonicity;
 import org.australis.ingest.StreamAdministration;
 import org.australis.protocol.RpcMethod;
@@ -241,14 +241,15 @@ public final class AdminService {
     }
 
     private CompletableFuture<AdminMethods.QueryVersions> describeVersions(AdminMethods.VersionsRequest request) {
- long requestNanos = endpoint.monotonicNanos();
- return readVersions(new NameRequest(request.name()))
+        long requestNanos = endpoint.monotonicNanos();
+        return readVersions(new NameRequest(request.name()))
                 .thenApply(versions -> new AdminMethods.QueryVersions(
                         versions.entries().stream()
                                 .map(version -> describeVersion(version, versions, version.computeRecordStart()))
                                 .toList(),
                         listRecomputationIds(versions.entries()),
-                        versions.failedSpans(), listFallbackHosts(versions.entries().getLast(), request.region()),
+                        versions.failedSpans(),
+                        listFallbackHosts(versions.entries().getLast(), request.region()),
                         !catalog.isSynchronizedSince(requestNanos)));
     }
 

@@ -34,7 +34,9 @@ final class QuerySummary {
     /** {@code versions} is oldest first, and {@code fragments} and {@code fallbackHeads} may include those of other queries. */
     static QueryStatus summarizeQuery(
             List<QueryEntry> versions,
-            List<FragmentStatus> fragments, List<ClusterStatus.FallbackStatus> fallbackHeads, RecordFrontier frontier,
+            List<FragmentStatus> fragments,
+            List<ClusterStatus.FallbackStatus> fallbackHeads,
+            RecordFrontier frontier,
             List<ScanErrors> scanErrors,
             BlockerDiagnosis diagnosis,
             String planProblem) {
@@ -67,8 +69,11 @@ final class QuerySummary {
                         .map(stage -> new ClusterStatus.StageStatus(stage.deadlineNanos(), stage.replicasByPartition()))
                         .toList(),
                 listFragments(query, fragments),
- fallbackHeads.stream().filter(head -> versions.stream().anyMatch(version -> version.id() == head.queryId())).sorted(Comparator.comparing(ClusterStatus.FallbackStatus::node)).toList(),
- ScanErrors.countErrors(scanErrors, query.id()),
+                fallbackHeads.stream()
+                        .filter(head -> versions.stream().anyMatch(version -> version.id() == head.queryId()))
+                        .sorted(Comparator.comparing(ClusterStatus.FallbackStatus::node))
+                        .toList(),
+                ScanErrors.countErrors(scanErrors, query.id()),
                 planProblem);
     }
 

@@ -1,6 +1,5 @@
 package org.australis.node.admin;
 
-import org.australis.dataflow.FragmentHost;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -13,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -29,6 +27,7 @@ import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.FragmentHost;
 import org.australis.dataflow.step.ScanErrors;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.StreamAdministration;
@@ -68,14 +67,16 @@ public final class StatusService {
             boolean overloaded,
             String catalogProblem,
             List<PartitionId> unrepairedPartitions,
-            List<ScanErrors> scanErrors, List<ClusterStatus.FallbackStatus> fallbackHeads, List<FragmentStatus> fragments) {}
+            List<ScanErrors> scanErrors,
+            List<ClusterStatus.FallbackStatus> fallbackHeads,
+            List<FragmentStatus> fragments) {}
 
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final StreamAdministration streams;
     private final FragmentHost fragmentHost;
     private final Supplier<List<PartitionId>> unrepairedPartitions;
-    
+
     private final LongSupplier heapUsedBytes;
     private final Supplier<String> diskProblem;
     private final Supplier<String> catalogProblem;
@@ -86,7 +87,6 @@ public final class StatusService {
             StreamAdministration streams,
             FragmentHost fragmentHost,
             Supplier<List<PartitionId>> unrepairedPartitions,
-            
             LongSupplier heapUsedBytes,
             Supplier<String> diskProblem,
             Supplier<String> catalogProblem) {
@@ -95,7 +95,7 @@ public final class StatusService {
         this.streams = streams;
         this.fragmentHost = fragmentHost;
         this.unrepairedPartitions = unrepairedPartitions;
-        
+
         this.heapUsedBytes = heapUsedBytes;
         this.diskProblem = diskProblem;
         this.catalogProblem = catalogProblem;
@@ -147,7 +147,7 @@ public final class StatusService {
                 catalogProblem.get(),
                 isCallerForeign ? List.of() : unrepairedPartitions.get(),
                 isCallerForeign ? List.of() : fragmentHost.listScanErrors(),
- isCallerForeign ? List.of() : fragmentHost.listFallbackStatuses(),
+                isCallerForeign ? List.of() : fragmentHost.listFallbackStatuses(),
                 isCallerForeign
                         ? List.of()
                         : fragmentHost.listStatuses().stream()
@@ -201,7 +201,7 @@ public final class StatusService {
                             }
                             addFragments(fragmentsByQuery, report);
                             scanErrors.addAll(report.scanErrors());
- fallbackHeads.addAll(report.fallbackHeads());
+                            fallbackHeads.addAll(report.fallbackHeads());
                             report.unrepairedPartitions()
                                     .forEach(id -> unrepairedHolders
                                             .computeIfAbsent(id, _ -> new TreeSet<>())
@@ -268,7 +268,8 @@ public final class StatusService {
                                         .map(query -> QuerySummary.summarizeQuery(
                                                 query.listProducers(snapshot),
                                                 listFragments(fragmentsByQuery, query.listProducers(snapshot)),
-                                                fallbackHeads, frontierFinder.apply(query),
+                                                fallbackHeads,
+                                                frontierFinder.apply(query),
                                                 scanErrors,
                                                 diagnosis,
                                                 PlanCheckEntry.findProblem(snapshot, query)))

@@ -36,7 +36,8 @@ public final class AdminMethods {
             new RpcMethod<>("describe_query", NameRequest.class, QueryDescription.class, Permission.READ);
 
     /** As {@link #DESCRIBE_QUERY}, for each version of the query. */
-    public static final RpcMethod<VersionsRequest, QueryVersions> DESCRIBE_VERSIONS = new RpcMethod<>("describe_versions", VersionsRequest.class, QueryVersions.class, Permission.READ);
+    public static final RpcMethod<VersionsRequest, QueryVersions> DESCRIBE_VERSIONS =
+            new RpcMethod<>("describe_versions", VersionsRequest.class, QueryVersions.class, Permission.READ);
 
     /** For the latest version of a query. Fails with UNAVAILABLE if no replica of a fragment with sessions answers. */
     public static final RpcMethod<NameRequest, SessionProgress> GET_SESSION_PROGRESS =
@@ -101,7 +102,9 @@ public final class AdminMethods {
     public record QueryVersions(
             List<QueryDescription> versions,
             List<Long> recomputationIds,
-            List<FailedSpan> failedSpans, List<String> fallbackHosts, boolean mayBeStale) {
+            List<FailedSpan> failedSpans,
+            List<String> fallbackHosts,
+            boolean mayBeStale) {
         /** Returns whether retention has deleted the first version. */
         public boolean hasExpiredVersion() {
             return versions.getFirst().id() != versions.getFirst().firstId();

@@ -146,7 +146,9 @@ public record ClusterStatus(
             List<MissingInput> missing,
             List<Blocker> blockers,
             List<StageStatus> stages,
-            List<FragmentStatus> fragments, List<FallbackStatus> fallbackHeads, long scanErrorCount,
+            List<FragmentStatus> fragments,
+            List<FallbackStatus> fallbackHeads,
+            long scanErrorCount,
             String planProblem) {
         /** Returns the correction of the most advanced output replica, or null unless the query is correcting. */
         public @Nullable Correction findCorrection() {
@@ -160,7 +162,13 @@ public record ClusterStatus(
     }
 
     /** A running fallback head, which computes tentative output for subscribers that reach no chain. Its state is tentative or stalled. */
-    public record FallbackStatus(long queryId, String node, FeedState state, int subscriberCount, long liveFrontier, List<MissingInput> missing) {}
+    public record FallbackStatus(
+            long queryId,
+            String node,
+            FeedState state,
+            int subscriberCount,
+            long liveFrontier,
+            List<MissingInput> missing) {}
 
     /**
      * How far a correction has come.

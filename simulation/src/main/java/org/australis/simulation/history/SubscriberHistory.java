@@ -56,7 +56,8 @@ public final class SubscriberHistory implements QueryListener {
                 case QueryEvent.Stable stable -> "stable " + formatSpan(stable.from(), stable.to());
                 case QueryEvent.Tentative tentative -> "tentative " + formatSpan(tentative.from(), tentative.to());
                 case QueryEvent.Undo undo -> "undo " + formatSpan(undo.from(), undo.to());
-                case QueryEvent.Status status -> status.state() + " " + status.missing();
+                case QueryEvent.Status status ->
+                    status.state() + (status.fallback() ? " from a fallback head " : " ") + status.missing();
             };
             return text + " received at " + Row.formatTime(time);
         }
@@ -166,6 +167,10 @@ public final class SubscriberHistory implements QueryListener {
 
     public String getProcessName() {
         return endpoint.name();
+    }
+
+    public String getRegion() {
+        return endpoint.region();
     }
 
     public QuerySpec getQuery() {

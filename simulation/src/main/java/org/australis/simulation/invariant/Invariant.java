@@ -21,7 +21,8 @@ public interface Invariant {
             new TentativeReplacement(),
             new Stall(),
             new Status(),
-            new Freshness());
+            new Freshness(),
+            new FallbackHeads());
 
     /** Receives the violations of one invariant. */
     interface Reporter {

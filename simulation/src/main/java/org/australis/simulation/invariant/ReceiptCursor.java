@@ -13,6 +13,7 @@ final class ReceiptCursor {
     private boolean awaitsOutput;
     private long tentativeEventTime = Timestamps.BEGINNING;
     private long resumptionTime = Timestamps.BEGINNING;
+    private long lastFallbackTime = Timestamps.BEGINNING;
     private QueryEvent.Status status = new QueryEvent.Status(FeedState.STABLE, List.of());
     private long stableFrontier;
 
@@ -24,6 +25,7 @@ final class ReceiptCursor {
     void advanceTo(long time) {
         while (nextIndex < receipts.size() && receipts.get(nextIndex).time() <= time) {
             SubscriberHistory.Receipt receipt = receipts.get(nextIndex++);
+            lastFallbackTime = status.fallback() ? receipt.time() : lastFallbackTime;
             if (receipt.event() instanceof QueryEvent.Status newStatus) {
                 awaitsOutput |= newStatus.state() == FeedState.STALLED;
             } else if (awaitsOutput) {
@@ -37,6 +39,11 @@ final class ReceiptCursor {
                 default -> {}
             }
         }
+    }
+
+    /** Returns the last time at which the status named a fallback head, which is {@code END} while it does. */
+    long getLastFallbackTime() {
+        return status.fallback() ? Timestamps.END : lastFallbackTime;
     }
 
     QueryEvent.Status getStatus() {

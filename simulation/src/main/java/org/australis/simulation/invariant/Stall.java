@@ -85,16 +85,23 @@ final class Stall implements Invariant {
                     .filter(activeProcesses::contains)
                     .forEach(undeliveredSources::add);
             undeliveredSources.addAll(entry.getValue().delayedSources());
-            Supply supply = new SupplySearch(
-                            history,
-                            entry.getKey(),
-                            entry.getValue(),
-                            activeProcesses,
-                            subscriber,
-                            query,
-                            formerReplicas,
-                            undeliveredSources)
-                    .findStageSupply(query.stages().size() - 1);
+            cursor.advanceTo(now);
+            SupplySearch search = new SupplySearch(
+                    history,
+                    entry.getKey(),
+                    entry.getValue(),
+                    activeProcesses,
+                    subscriber,
+                    query,
+                    formerReplicas,
+                    undeliveredSources);
+            Supply supply = search.findStageSupply(query.stages().size() - 1);
+            // FallbackHeads checks that a head may serve. It reads the scans itself.
+            if (cursor.getLastFallbackTime() > now - InputData.TICK_NANOS) {
+                supply = query.plan().scans().stream()
+                        .map(scan -> search.findScanSupply(scan.table()))
+                        .reduce(supply, Supply::combine);
+            }
             undeliveredSources.removeAll(supply.arriving());
             lastAnyTime = supply.arriving().isEmpty() ? lastAnyTime : now;
             // A restarted process is active from the second sample after its start, so this looks ahead.
@@ -117,7 +124,6 @@ final class Stall implements Invariant {
                     .filter(site -> !reachability.isCutOff(site, dueTick, dueTick))
                     .mapToObj(Topology::getSourceName)
                     .collect(Collectors.toSet());
-            cursor.advanceTo(now);
             QueryEvent.Status status = cursor.getStatus();
             // Input that a paused or cut-off node had buffered may end a stall that has been reported.
             if (lastActivationTime > lastAnyTime

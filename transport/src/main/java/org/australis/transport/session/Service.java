@@ -54,6 +54,7 @@ public enum Service {
                 || this == INPUT
                 || this == LANES
                 || this == REPLAY
-                || this == SELECT || this == FALLBACK;
+                || this == SELECT
+                || this == FALLBACK;
     }
 }

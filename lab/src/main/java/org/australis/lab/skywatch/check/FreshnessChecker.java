@@ -47,7 +47,7 @@ public final class FreshnessChecker {
         long[] dueTimes = complete.getDueTimes(rows);
         long[] identities = receipts.hashIdentities(rows);
         long[] rowHashes = receipts.hashRows(rows);
-        
+
         for (int row = 0; row < rows.rowCount(); row++) {
             long dueTime = dueTimes[row];
             if (dueTime > inputEnd) {
@@ -55,7 +55,8 @@ public final class FreshnessChecker {
             }
             long latency = Timestamps.subtract(receipts.getFirstTime(identities[row]), dueTime);
             long exactLatency = Timestamps.subtract(receipts.getFirstTimeWithValues(rowHashes[row]), dueTime);
-            long maxDelay = Math.max(history.getQuery().maxDelayNanos(), Timestamps.subtract(required.minDeadline(), dueTime));
+            long maxDelay =
+                    Math.max(history.getQuery().maxDelayNanos(), Timestamps.subtract(required.minDeadline(), dueTime));
             if (latency != Timestamps.END) {
                 listener.onAlert(dueTime, latency);
             }

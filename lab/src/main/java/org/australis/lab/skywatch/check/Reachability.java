@@ -24,9 +24,12 @@ public record Reachability(Outage outage, SkyWatchQuery query, List<Integer> unr
     public static Reachability compute(
             Outage outage, SkyWatchQuery query, int subscriberRegion, Collection<List<Integer>> replicaRegions) {
         Predicate<Integer> isConnected = region -> outage.areConnected(subscriberRegion, region);
-        boolean hasChain = replicaRegions.stream().allMatch(regions -> regions.stream().anyMatch(isConnected));
+        boolean hasChain =
+                replicaRegions.stream().allMatch(regions -> regions.stream().anyMatch(isConnected));
         List<Integer> unreachableRegions = query.regionIndexes().stream()
-                .filter(region -> !(hasChain || query.allowsFallback()) || outage.sourcesDisconnected() || !isConnected.test(region))
+                .filter(region -> !(hasChain || query.allowsFallback())
+                        || outage.sourcesDisconnected()
+                        || !isConnected.test(region))
                 .toList();
         return new Reachability(outage, query, unreachableRegions, hasChain);
     }
@@ -48,12 +51,16 @@ public record Reachability(Outage outage, SkyWatchQuery query, List<Integer> unr
 
     /** The least input that a chain may answer the subscriber from: the live data after healing of the streams that it could not deliver. */
     InputView createSmallestView() {
-        return createView(hasChain ? unreachableRegions : query.regionIndexes(), Timestamps.BEGINNING, outage.healEnd() + outage.inFlightNanos());
+        return createView(
+                hasChain ? unreachableRegions : query.regionIndexes(),
+                Timestamps.BEGINNING,
+                outage.healEnd() + outage.inFlightNanos());
     }
 
     /** The least input that a fallback head may answer from: the subscriber's side, from shortly before the cut. */
     InputView createSmallestFallbackView() {
-        return new InputView(outage.cutStart() - MIN_FALLBACK_HISTORY, unreachableRegions, Timestamps.BEGINNING, Timestamps.END);
+        return new InputView(
+                outage.cutStart() - MIN_FALLBACK_HISTORY, unreachableRegions, Timestamps.BEGINNING, Timestamps.END);
     }
 
     /** The most input that can reach the subscriber before healing: the cut-off streams up to the cut. */

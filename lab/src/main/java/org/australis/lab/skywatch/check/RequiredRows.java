@@ -1,12 +1,12 @@
 package org.australis.lab.skywatch.check;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.lab.skywatch.reference.InputView;
@@ -52,7 +52,8 @@ public record RequiredRows(Batch rows, boolean[] exact, long minDeadline) {
         // A transient alert that is equal over two different views can have other values over a view between them.
         boolean boundsValues = family != QueryFamily.TRANSIENT_ALERT
                 || (reachability.hasChain() && reachability.unreachableRegions().isEmpty());
-        RequiredRows correctionRows = intersectResults(family, smallest, complete, firstHealedTime, recoveryTime, boundsValues);
+        RequiredRows correctionRows =
+                intersectResults(family, smallest, complete, firstHealedTime, recoveryTime, boundsValues);
         List<RequiredRows> required = new ArrayList<>(List.of(
                 intersectResults(family, complete, complete, Timestamps.BEGINNING, firstAffectedTime, true),
                 intersectResults(family, smallest, largest, firstAffectedTime, firstHealedTime, boundsValues),
@@ -61,8 +62,11 @@ public record RequiredRows(Batch rows, boolean[] exact, long minDeadline) {
         if (reachability.needsFallbackHead()) {
             QueryResult fallback = results.apply(reachability.createSmallestFallbackView());
             long startTime = reachability.outage().cutEnd() + Reachability.FALLBACK_START_NANOS;
-            required.add(intersectResults(family, fallback, largest, firstAffectedTime, firstHealedTime, boundsValues).postponeUntil(startTime));
-            required.add(intersectResults(family, fallback, complete, firstHealedTime, recoveryTime, boundsValues).removeRows(correctionRows, complete).postponeUntil(startTime));
+            required.add(intersectResults(family, fallback, largest, firstAffectedTime, firstHealedTime, boundsValues)
+                    .postponeUntil(startTime));
+            required.add(intersectResults(family, fallback, complete, firstHealedTime, recoveryTime, boundsValues)
+                    .removeRows(correctionRows, complete)
+                    .postponeUntil(startTime));
         }
         return required;
     }
@@ -75,7 +79,9 @@ public record RequiredRows(Batch rows, boolean[] exact, long minDeadline) {
     private RequiredRows removeRows(RequiredRows other, QueryResult result) {
         LongOpenHashSet otherHashes = new LongOpenHashSet(result.hashColumns(other.rows, result.listColumnNames()));
         long[] hashes = result.hashColumns(rows, result.listColumnNames());
-        int[] indexes = IntStream.range(0, hashes.length).filter(row -> !otherHashes.contains(hashes[row])).toArray();
+        int[] indexes = IntStream.range(0, hashes.length)
+                .filter(row -> !otherHashes.contains(hashes[row]))
+                .toArray();
         boolean[] keptExact = new boolean[indexes.length];
         for (int row = 0; row < indexes.length; row++) {
             keptExact[row] = exact[indexes[row]];
@@ -106,7 +112,8 @@ public record RequiredRows(Batch rows, boolean[] exact, long minDeadline) {
                 selectedRows.add(row);
             }
         }
-        return new RequiredRows(candidates.gather(selectedRows.elements(), selectedRows.size()), exact, Timestamps.BEGINNING);
+        return new RequiredRows(
+                candidates.gather(selectedRows.elements(), selectedRows.size()), exact, Timestamps.BEGINNING);
     }
 
     private static Batch selectByDueTime(QueryResult result, long from, long to) {

@@ -104,7 +104,9 @@ public final class DeployedBenchmark {
                         options.queries().stream()
                                 .map(SkyWatchQuery::sql)
                                 .toList()
-                                .hashCode(), options.subscriberRegions(), startSeconds,
+                                .hashCode(),
+                        options.subscriberRegions(),
+                        startSeconds,
                         options.ramp(),
                         options.warmup(),
                         options.faultDuration(),

@@ -66,7 +66,7 @@ final class EventFile {
                 writer.writeEnum(EventType.STATUS);
                 writer.writeEnum(status.state());
                 writeMissing(writer, status.missing());
- writer.writeBoolean(status.fallback());
+                writer.writeBoolean(status.fallback());
             }
         }
     }
@@ -78,7 +78,8 @@ final class EventFile {
                 new QueryEvent.Tentative(
                         reader.readLong(), reader.readLong(), BatchCodec.read(reader), readMissing(reader));
             case UNDO -> new QueryEvent.Undo(reader.readLong(), reader.readLong());
-            case STATUS -> new QueryEvent.Status(reader.readEnum(FeedState.values()), readMissing(reader), reader.readBoolean());
+            case STATUS ->
+                new QueryEvent.Status(reader.readEnum(FeedState.values()), readMissing(reader), reader.readBoolean());
         };
     }
 

@@ -1,7 +1,7 @@
 package org.australis.lab.skywatch.reference;
 
-import org.australis.core.time.Timestamps;
 import java.util.List;
+import org.australis.core.time.Timestamps;
 
 /** A subset of the input: everything from {@code start} on, except what the streams of {@code regionIndexes} have in {@code [from, to)}. */
 public record InputView(long start, List<Integer> regionIndexes, long from, long to) {

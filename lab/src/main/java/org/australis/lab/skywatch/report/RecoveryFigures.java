@@ -1,12 +1,12 @@
 package org.australis.lab.skywatch.report;
 
-import org.australis.lab.skywatch.check.Outage;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.australis.core.time.Timestamps;
+import org.australis.lab.skywatch.check.Outage;
 import org.australis.lab.skywatch.run.RunRecord;
 import org.australis.lab.skywatch.run.Scenario;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +72,7 @@ final class RecoveryFigures {
 
     /** A subscription that no input reaches must be told within max_delay of the first boundary that it misses. */
     private void addStallNotification() {
-        report.addFigure(
-                "subscriptions_without_input_count", sumFigure(figures -> figures.hasInput() ? 0 : 1));
+        report.addFigure("subscriptions_without_input_count", sumFigure(figures -> figures.hasInput() ? 0 : 1));
         report.addFigure("subscriptions_without_chain_count", sumFigure(figures -> figures.hasChain() ? 0 : 1));
         double seconds = findWorstSeconds(
                 SubscriptionFigures::notificationNanos,
@@ -87,16 +86,24 @@ final class RecoveryFigures {
         long servedCount = sumFigure(figures -> figures.fallbackTime() == Timestamps.END ? 0 : 1);
         Outage outage = run.outage();
         if (outage == null || !run.options().scenario().splitsRegions()) {
-            report.addForbiddenCount("fallback_subscription_count", servedCount, "subscriptions were served by a fallback head without a split");
+            report.addForbiddenCount(
+                    "fallback_subscription_count",
+                    servedCount,
+                    "subscriptions were served by a fallback head without a split");
             return;
         }
         report.addFigure("fallback_subscription_count", servedCount);
-        report.addFigure("fallback_start_seconds", subscriptions.stream()
-                .filter(figures -> figures.fallbackTime() != Timestamps.END)
-                .mapToDouble(figures -> (figures.fallbackTime() - outage.cutEnd()) / 1e9)
-                .max()
-                .orElse(Double.NaN), "5");
-        report.addForbiddenCount("stalled_with_input_count", sumFigure(figures -> figures.hasInput() && figures.outageStalledNanos() > 0 ? 1 : 0),
+        report.addFigure(
+                "fallback_start_seconds",
+                subscriptions.stream()
+                        .filter(figures -> figures.fallbackTime() != Timestamps.END)
+                        .mapToDouble(figures -> (figures.fallbackTime() - outage.cutEnd()) / 1e9)
+                        .max()
+                        .orElse(Double.NaN),
+                "5");
+        report.addForbiddenCount(
+                "stalled_with_input_count",
+                sumFigure(figures -> figures.hasInput() && figures.outageStalledNanos() > 0 ? 1 : 0),
                 "subscriptions that input could reach were stalled later than 5 s after the cut");
     }
 

@@ -33,7 +33,11 @@ public record SubscriptionFigures(
         long stalledNanos,
         long startupNanos,
         long recoveryTime,
-        boolean hasChain, boolean hasInput, long outageStalledNanos, long fallbackTime, @Nullable Long notificationNanos,
+        boolean hasChain,
+        boolean hasInput,
+        long outageStalledNanos,
+        long fallbackTime,
+        @Nullable Long notificationNanos,
         @Nullable Long containmentNanos) {
     static SubscriptionFigures measureHistory(RunRecord run, SubscriptionHistory history, long measurementStart) {
         StateHistory states = new StateHistory(history.listReceipts());
@@ -55,9 +59,14 @@ public record SubscriptionFigures(
                         startTime),
                 history.findRecoveryTime(run.faultSpan().to()),
                 reachability.map(Reachability::hasChain).orElse(true),
- reachability.map(Reachability::hasInput).orElse(true),
- reachability.map(Reachability::outage).map(outage -> states.measureStalledNanos(Math.min(outage.cutEnd() + Reachability.FALLBACK_START_NANOS, outage.healStart()), outage.healStart())).orElse(0L),
- states.findFallbackTime(),
+                reachability.map(Reachability::hasInput).orElse(true),
+                reachability
+                        .map(Reachability::outage)
+                        .map(outage -> states.measureStalledNanos(
+                                Math.min(outage.cutEnd() + Reachability.FALLBACK_START_NANOS, outage.healStart()),
+                                outage.healStart()))
+                        .orElse(0L),
+                states.findFallbackTime(),
                 reachability
                         .filter(candidate -> losesChainOutput(history.getQuery(), candidate))
                         .map(Reachability::outage)
@@ -75,7 +84,8 @@ public record SubscriptionFigures(
 
     private static boolean losesChainOutput(SkyWatchQuery query, Reachability reachability) {
         Outage outage = reachability.outage();
-        return (!reachability.hasInput() || !reachability.hasChain()) && outage.healStart() - outage.cutEnd() > query.maxDelayNanos();
+        return (!reachability.hasInput() || !reachability.hasChain())
+                && outage.healStart() - outage.cutEnd() > query.maxDelayNanos();
     }
 
     private static boolean isUnaffectedBySplit(RunRecord run, SubscriptionHistory history) {

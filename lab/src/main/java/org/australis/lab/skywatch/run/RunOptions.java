@@ -30,7 +30,9 @@ public record RunOptions(
         int burstRate,
         int beamsPerSite,
         LocalClusterOptions cluster,
-        List<SkyWatchQuery> queries, SubscriberRegions subscriberRegions, Duration ramp,
+        List<SkyWatchQuery> queries,
+        SubscriberRegions subscriberRegions,
+        Duration ramp,
         Duration warmup,
         Duration faultDuration,
         List<String> restartNodes,
@@ -78,8 +80,9 @@ public record RunOptions(
 
     public List<SkyWatchQuery> listSubscribedQueries(int regionIndex) {
         return queries.stream()
-                .filter(query -> subscriberRegions == SubscriberRegions.ALL || SkyWatchWorkload.listSubscriberRegions(query, cluster.regionCount())
-                        .contains(regionIndex))
+                .filter(query -> subscriberRegions == SubscriberRegions.ALL
+                        || SkyWatchWorkload.listSubscriberRegions(query, cluster.regionCount())
+                                .contains(regionIndex))
                 .toList();
     }
 

@@ -27,6 +27,12 @@ public record SkyWatchQuery(
     }
 
     SkyWatchQuery withOption(String option) {
-        return new SkyWatchQuery(name, family, sql.replaceFirst("max_delay = ", option + ", $0"), maxDelayNanos, scattered, regionIndexes);
+        return new SkyWatchQuery(
+                name,
+                family,
+                sql.replaceFirst("max_delay = ", option + ", $0"),
+                maxDelayNanos,
+                scattered,
+                regionIndexes);
     }
 }

@@ -127,8 +127,36 @@ class FreshnessCheckerTest {
         assertThat(Reachability.compute(OUTAGE, QUERY, 2, List.of(List.of(1, 2)))
                         .unreachableRegions())
                 .containsExactly(0, 1);
-        assertThat(Reachability.compute(OUTAGE, QUERY, 2, List.of(List.of(1, 2), List.of(0, 1))))
-                .isEqualTo(new Reachability(OUTAGE, List.of(0, 1, 2), false));
+        List<List<Integer>> brokenChain = List.of(List.of(1, 2), List.of(0, 1));
+        assertThat(Reachability.compute(OUTAGE, QUERY, 2, brokenChain))
+                .isEqualTo(new Reachability(OUTAGE, QUERY, List.of(0, 1), false));
+        assertThat(Reachability.compute(OUTAGE, QUERY.disableFallback(), 2, brokenChain)
+                        .unreachableRegions())
+                .containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void requiresTheRowsOfTheOwnRegionWithoutAChainFromFiveSecondsAfterTheCut() {
+        Reachability reachability = Reachability.compute(OUTAGE, QUERY, 2, List.of(List.of(0, 1)));
+        QueryResult local = createResult(new Row(1, 20.5), new Row(2, 30), new Row(3, 41));
+        List<RequiredRows> required = RequiredRows.selectAroundOutage(
+                QUERY,
+                reachability,
+                toNanos(50),
+                view -> view.equals(reachability.createSmallestView()) ? createResult() : local);
+
+        assertThat(findViolations(new SyntheticHistory().addStatus(23, FeedState.STALLED), local, required))
+                .containsExactly("MISSING 1", "MISSING 2", "MISSING 3");
+        assertThat(findViolations(
+                        new SyntheticHistory()
+                                .addTentative(24.9, 20, 24, new Row(1, 20.5))
+                                .addTentative(33.1, 24, 33, new Row(2, 30))
+                                .addTentative(42, 33, 42, new Row(3, 41)),
+                        local,
+                        required))
+                .containsExactly("LATE 2");
+        assertThat(findViolations(new SyntheticHistory().addTentative(25.1, 20, 24, new Row(1, 20.5)), local, required))
+                .contains("LATE 1");
     }
 
     @Test

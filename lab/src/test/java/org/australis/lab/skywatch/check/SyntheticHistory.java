@@ -14,8 +14,8 @@ import org.australis.protocol.feed.FeedState;
 
 /** Builds the history of a subscription to a query shaped like {@code sky_hotspot}. All times are in seconds. */
 final class SyntheticHistory {
-    static final SkyWatchQuery QUERY =
-            new SkyWatchQuery("sky_hotspot_00", QueryFamily.SKY_HOTSPOT, "", toNanos(3), false, List.of(0, 1, 2));
+    static final SkyWatchQuery QUERY = new SkyWatchQuery(
+            "sky_hotspot_00", QueryFamily.SKY_HOTSPOT, "WITH (max_delay = '3s')", toNanos(3), false, List.of(0, 1, 2));
     static final Schema SCHEMA = Schema.of(
             new Field("sky_cell", DataType.INT),
             new Field("mean_dm", DataType.DOUBLE),

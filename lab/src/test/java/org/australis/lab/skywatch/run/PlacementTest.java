@@ -21,7 +21,21 @@ class PlacementTest {
                 new StageStatus(0, List.of(List.of("r01-n01", "r03-n01"))),
                 new StageStatus(0, List.of(List.of("r02-n01"), List.of("r03-n01"))));
         QueryStatus query = new QueryStatus(
-                "alerts", FeedState.STALLED, false, 0, 0, false, "", 0, List.of(), List.of(), stages, List.of(), 0, "");
+                "alerts",
+                FeedState.STALLED,
+                false,
+                0,
+                0,
+                false,
+                "",
+                0,
+                List.of(),
+                List.of(),
+                stages,
+                List.of(),
+                List.of(),
+                0,
+                "");
 
         Placement placement = Placement.fromStatus(config, List.of(query));
 
