@@ -25,7 +25,9 @@ public enum Service {
     /** One SELECT that runs once. The node checks the role for each table that it reads. */
     SELECT(Permission.READ),
     /** The tentative output of a fallback head, with the messages of {@link #FEED}. A subscription requests the head. */
-    FALLBACK(Permission.READ);
+    FALLBACK(Permission.READ),
+    /** Ranges of immutable files. */
+    FILE_TRANSFER;
 
     private final Permission permission;
 
