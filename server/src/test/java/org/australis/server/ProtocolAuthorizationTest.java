@@ -73,6 +73,8 @@ class ProtocolAuthorizationTest extends AuthorizationFixture {
             "admin read",
             Service.SELECT,
             "admin read",
+            Service.FALLBACK,
+            "admin read",
             Service.SOURCE,
             "admin ingest");
     private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
