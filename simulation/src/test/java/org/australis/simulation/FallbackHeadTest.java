@@ -45,6 +45,7 @@ class FallbackHeadTest {
         queries.removeIf(query -> !query.template().readsSite(4));
         Simulation simulation = new Simulation(1, new Topology(3, 2, 2), queries);
         simulation.runFor(10 * SECOND);
+        long cutTime = simulation.getEventTime();
 
         simulation.getNetwork().isolate("r3");
         simulation.runFor(12 * SECOND);
@@ -55,9 +56,10 @@ class FallbackHeadTest {
             assertThat(status.state()).as(query.name()).isEqualTo(FeedState.TENTATIVE);
             assertThat(status.fallback()).as(query.name()).isTrue();
             assertThat(status.missing()).anyMatch(MissingInput::isAbsentFragment);
-            assertThat(listAbsentRegions(listTentativeEvents(subscriber).getLast()))
+            assertThat(findEndOfLocalAbsence(
+                            subscriber, listTentativeEvents(subscriber).getLast()))
                     .as(query.name())
-                    .doesNotContain("r3");
+                    .isLessThan(cutTime - 120 * SECOND);
             assertThat(getLastStatus(simulation.getSubscriber(query, "r1")).fallback())
                     .isFalse();
         }
@@ -269,7 +271,7 @@ class FallbackHeadTest {
     private static long findEndOfLocalAbsence(SubscriberHistory subscriber, QueryEvent.Tentative event) {
         return subscriber.findLabel(event, 0).absentSpans().stream()
                 .mapToLong(AbsentSpan::to)
-                .min()
-                .orElseThrow();
+                .filter(end -> end != Timestamps.END)
+                .reduce(Timestamps.BEGINNING, Math::max);
     }
 }

@@ -10,6 +10,7 @@ import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.config.NodeRole;
 import org.australis.engine.plan.FallbackMode;
 
 /**
@@ -23,7 +24,7 @@ public final class FallbackPlacement {
     private static final int HEADS_PER_HOST = 48;
 
     private final ClusterConfig config;
-    private final Map<String, Integer> roleCountsByNode = new HashMap<>();
+    private final Map<String, Integer> assignmentCountsByNode = new HashMap<>();
     private final Map<String, List<String>> nodesByRegion = new HashMap<>();
     private long catalogVersion = -1;
     private int queryCount;
@@ -39,13 +40,15 @@ public final class FallbackPlacement {
             return List.of();
         }
         if (snapshot.getVersion() != catalogVersion) {
-            countRoles(snapshot);
+            countAssignments(snapshot);
         }
         List<String> nodes = nodesByRegion.computeIfAbsent(
                 region,
                 _ -> config.listNodeNames(region).stream()
                         .filter(node -> NodeEntry.isActive(snapshot, node))
-                        .sorted(Comparator.comparingInt(node -> roleCountsByNode.getOrDefault(node, 0)))
+                        .sorted(Comparator.<String, Boolean>comparing(node ->
+                                        !config.hasRole(node, NodeRole.QUERY) && !config.hasRole(node, NodeRole.WORKER))
+                                .thenComparingInt(node -> assignmentCountsByNode.getOrDefault(node, 0)))
                         .toList());
         if (nodes.isEmpty()) {
             return nodes;
@@ -64,9 +67,9 @@ public final class FallbackPlacement {
     }
 
     /** An ingest member serves the input of all heads of its region, so it counts like a full host. */
-    private void countRoles(CatalogSnapshot snapshot) {
+    private void countAssignments(CatalogSnapshot snapshot) {
         catalogVersion = snapshot.getVersion();
-        roleCountsByNode.clear();
+        assignmentCountsByNode.clear();
         nodesByRegion.clear();
         List<QueryEntry> queries = snapshot.list(QueryEntry.KIND).stream()
                 .filter(query -> !query.dropped())
@@ -76,9 +79,9 @@ public final class FallbackPlacement {
                 .flatMap(query -> query.stages().stream())
                 .flatMap(stage -> stage.replicasByPartition().stream())
                 .flatMap(List::stream)
-                .forEach(node -> roleCountsByNode.merge(node, 1, Integer::sum));
+                .forEach(node -> assignmentCountsByNode.merge(node, 1, Integer::sum));
         snapshot.list(PartitionEntry.KIND).stream()
                 .flatMap(partition -> partition.members().stream())
-                .forEach(node -> roleCountsByNode.merge(node, HEADS_PER_HOST, Integer::sum));
+                .forEach(node -> assignmentCountsByNode.merge(node, HEADS_PER_HOST, Integer::sum));
     }
 }
