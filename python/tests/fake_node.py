@@ -12,9 +12,13 @@ FRONTIER = "2027-01-01T00:00:20Z"
 COLUMNS = [{"name": "n", "type": "INT", "nullable": True}]
 DESCRIPTION = {"id": 1, "first_id": 1, "name": "q", "columns": COLUMNS, "key": ["n"], "key_tolerances": []}
 ROW = {"id": "0000000000000001", "time": START, "values": {"n": 7}}
-MISSING_BY_STATE = {"lacks_input": [{"table": "t"}], "lacks_replica": [{"fragment": "q/stage-1"}]}
+MISSING_BY_STATE = {
+    "lacks_input": [{"table": "t"}],
+    "lacks_replica": [{"fragment": "q/stage-1"}],
+    "has_fallback_head": [{"fragment": "q/stage-1"}],
+}
 
-NodeState = Literal["healthy", "paused", "lacks_input", "lacks_replica", "has_failed_query"]
+NodeState = Literal["healthy", "paused", "lacks_input", "lacks_replica", "has_fallback_head", "has_failed_query"]
 
 
 class FakeNode(ThreadingHTTPServer):
@@ -46,13 +50,15 @@ class RequestHandler(BaseHTTPRequestHandler):
             self.close_connection = True
             return
         missing = [item | {"since": START, "cause": "absent"} for item in MISSING_BY_STATE.get(self.server.state, [])]
-        status = {"type": "status", "state": "stalled" if missing else "stable", "missing": missing}
+        status: dict[str, Any] = {"type": "status", "state": "stalled" if missing else "stable", "missing": missing}
         self.send_response(200)
         self.send_header("Transfer-Encoding", "chunked")
         self.end_headers()
         if "/events" in self.path:
             if not missing:
                 self.write_chunk({"type": "stable", "from": START, "to": FRONTIER, "rows": [ROW]})
+            if self.server.state == "has_fallback_head":
+                status |= {"state": "tentative", "fallback": True}
             while not self.server.stopped.wait(0.05):
                 self.write_chunk(status)
         elif self.path.endswith("/status"):

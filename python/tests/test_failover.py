@@ -27,7 +27,7 @@ def test_silent_nodes_cost_one_timeout(caplog: pytest.LogCaptureFixture) -> None
     assert len([record for record in caplog.records if record.name == "australis"]) == 1
 
 
-@pytest.mark.parametrize("state", ["lacks_input", "lacks_replica"])
+@pytest.mark.parametrize("state", ["lacks_input", "lacks_replica", "has_fallback_head"])
 def test_subscription_leaves_a_stalled_node(state: NodeState) -> None:
     with run_fake_nodes(state, "healthy") as urls, Client(urls, "token") as client:
         events = itertools.islice(client.subscribe_events("q"), MAX_EVENT_COUNT)
@@ -38,6 +38,12 @@ def test_subscription_keeps_its_node_if_every_node_is_stalled() -> None:
     with run_fake_nodes("lacks_input", "lacks_input") as urls, Client(urls, "token") as client:
         events = itertools.islice(client.subscribe_events("q"), 20)
         assert all(isinstance(event, Status) and event.missing for event in events)
+
+
+def test_subscription_keeps_a_fallback_head_if_no_node_reaches_a_chain() -> None:
+    with run_fake_nodes("has_fallback_head", "lacks_replica") as urls, Client(urls, "token") as client:
+        events = itertools.islice(client.subscribe_events("q"), 20)
+        assert all(isinstance(event, Status) and event.fallback for event in events)
 
 
 def test_record_is_read_from_a_node_that_reaches_a_replica() -> None:

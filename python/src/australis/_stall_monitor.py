@@ -1,6 +1,7 @@
-"""Finds a node that has output while the subscribed node is stalled."""
+"""Finds a node that has output while the subscribed node is stalled, or has only a fallback head."""
 
 import random
+import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 
@@ -10,10 +11,11 @@ from australis._transport import Transport
 
 # Every node is stalled while the sources are silent, so one search must not ask the whole cluster.
 _PROBED_NODE_COUNT = 3
+_FALLBACK_SEARCH_PERIOD_SECONDS = 1
 
 
 class StallMonitor:
-    """Follows the events of one connection. Each `stalled` status starts a search in the background."""
+    """Follows the events of one connection. Each `stalled` status or fallback output starts a search."""
 
     def __init__(self, transport: Transport, node_index: int, status_path: str, start: int) -> None:
         self._transport = transport
@@ -21,12 +23,16 @@ class StallMonitor:
         self._status_path = status_path
         self._received_end = start
         self._search: Future[int | None] | None = None
+        self._is_fallback = False
+        self._next_fallback_search_time = 0.0
 
     def find_successor(self, event: JsonObject) -> int | None:
         """Return the node to which the subscription should move after `event`, if any."""
-        if event.get("state") != "stalled":
-            if "to" in event:
-                self._received_end = max(self._received_end, convert_to_nanoseconds(event["to"], END))
+        if event["type"] == "status":
+            self._is_fallback = event.get("fallback", False)
+        elif "to" in event:
+            self._received_end = max(self._received_end, convert_to_nanoseconds(event["to"], END))
+        if event.get("state") != "stalled" and not self._is_fallback:
             self._search = None
             return None
         if self._search is not None:
@@ -34,12 +40,15 @@ class StallMonitor:
                 return None
             if (successor_index := self._search.result()) is not None:
                 return successor_index
+        if self._is_fallback:
+            if time.monotonic() < self._next_fallback_search_time:
+                return None
+            self._next_fallback_search_time = time.monotonic() + _FALLBACK_SEARCH_PERIOD_SECONDS
         others = self._transport.list_other_nodes(self._node_index)
         candidates = random.sample(others, min(len(others), _PROBED_NODE_COUNT))
         executor = ThreadPoolExecutor(1)
-        self._search = executor.submit(
-            self._transport.find_node, candidates, self._status_path, partial(self._has_later_output, event)
-        )
+        is_successor = _has_whole_chain if self._is_fallback else partial(self._has_later_output, event)
+        self._search = executor.submit(self._transport.find_node, candidates, self._status_path, is_successor)
         executor.shutdown(wait=False)
         return None
 
@@ -48,6 +57,12 @@ class StallMonitor:
         live_frontier = END if status["ended"] else convert_to_nanoseconds(status["live_frontier"], BEGINNING)
         has_same_stall = status["state"] == "stalled" and not lacks_replica(stall)
         return reaches_record(status) and not has_same_stall and live_frontier > self._received_end
+
+
+def _has_whole_chain(response: JsonObject) -> bool:
+    [status] = response["queries"]
+    lacks_fragment = any("fragment" in item and item["cause"] == "absent" for item in status["missing"])
+    return reaches_record(status) and status["state"] != "stalled" and not lacks_fragment
 
 
 def lacks_replica(status: JsonObject) -> bool:

@@ -151,7 +151,7 @@ def _read_connection(
             yield event
             if (successor_index := stall_monitor.find_successor(event)) is not None:
                 transport.replace_node(node_index, successor_index)
-                raise AustralisError("unavailable", "the query is stalled at this node, and another has later output")
+                raise AustralisError("unavailable", "this node lacks output of the query that another node has")
     raise AustralisError("unavailable", "the node closed the event stream")
 
 
