@@ -122,6 +122,37 @@ class FallbackHeadTest {
     }
 
     @Test
+    void queryWithFallbackOffStallsInACutOffRegion() {
+        QuerySpec query = QuerySpec.of(QueryTemplate.ALL_EVENTS, REGIONS, "fallback = 'off'");
+        Simulation simulation = new Simulation(10, THREE_REGIONS, List.of(query));
+
+        simulation.getNetwork().isolate("r3");
+        simulation.runFor(15 * SECOND);
+
+        assertThat(listHeads(simulation)).isEmpty();
+        assertThat(simulation.getSubscriber(query, "r3").getState()).isEqualTo(FeedState.STALLED);
+        simulation.verify();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void queryWithFallbackAlwaysHasOutputWithoutAnyReplica(boolean isKilled) {
+        QuerySpec query = QuerySpec.of(QueryTemplate.ALL_EVENTS, REGIONS, "fallback = 'always'");
+        Simulation simulation = new Simulation(11, THREE_REGIONS, List.of(query));
+        long stopTime = simulation.getEventTime();
+
+        stopRegionsOfReplicas(simulation, isKilled);
+        simulation.runFor(8 * SECOND);
+
+        SubscriberHistory subscriber = simulation.getSubscriber(query, "r3");
+        assertThat(getLastStatus(subscriber).fallback()).isTrue();
+        assertThat(listTentativeSites(subscriber, stopTime + SECOND, stopTime + 4 * SECOND))
+                .containsOnly(4, 5);
+        simulation.verify();
+        assertThat(listHeads(simulation)).isEmpty();
+    }
+
+    @Test
     void headServesARegionThatLosesItsOwnReplicaInASplit() {
         QuerySpec query = QuerySpec.of(QueryTemplate.ALL_EVENTS, "regions = 'r1,r3'");
         Simulation simulation = new Simulation(5, THREE_REGIONS, List.of(query));

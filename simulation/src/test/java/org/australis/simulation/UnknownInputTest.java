@@ -9,6 +9,8 @@ import org.australis.client.admin.AdminClient;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Labels and states in the cases where a head lacks the list of streams, or the time at which input was first sent. */
@@ -72,16 +74,17 @@ class UnknownInputTest {
 
     @Test
     void newSubscriptionWithoutAReplicaIsStalledBeforeALongBound() {
-        RecordReader newReader = subscribeWithoutReplica();
+        RecordReader newReader = subscribeWithoutReplica("off");
 
         script.world.runFor(4 * SECOND);
 
         assertThat(newReader.getState()).isEqualTo(FeedState.STALLED);
     }
 
-    @Test
-    void newSubscriptionWithoutAReplicaIsNeverStable() {
-        RecordReader newReader = subscribeWithoutReplica();
+    @ParameterizedTest
+    @ValueSource(strings = {"off", "split"})
+    void newSubscriptionWithoutAReplicaIsNeverStable(String fallback) {
+        RecordReader newReader = subscribeWithoutReplica(fallback);
 
         script.world.runFor(4 * SECOND);
 
@@ -101,8 +104,11 @@ class UnknownInputTest {
         assertThat(newReader.listStates()).doesNotContain(FeedState.STABLE).endsWith(FeedState.STALLED);
     }
 
-    private RecordReader subscribeWithoutReplica() {
-        script.createQuery("slow", "regions = 'r3', replicas = 1, max_delay = '10s'", "SELECT amount FROM readings");
+    private RecordReader subscribeWithoutReplica(String fallback) {
+        script.createQuery(
+                "slow",
+                "regions = 'r3', replicas = 1, max_delay = '10s', fallback = '" + fallback + "'",
+                "SELECT amount FROM readings");
         sendLiveSeconds(0, 3, 1, 2);
         script.world.getNetwork().isolate("r3");
         sendLiveSeconds(3, 8, 1, 2);

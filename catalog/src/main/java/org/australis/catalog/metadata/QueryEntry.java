@@ -259,6 +259,12 @@ public record QueryEntry(
         return copyVersion(name, start, state, scans, nextStages, span);
     }
 
+    /** Returns this version with an equivalent plan that has the same scans, and with the placement of its stages. */
+    public QueryEntry withPlacedPlan(QueryPlan nextPlan, List<StageAssignment> nextStages) {
+        return new QueryEntry(
+                id, name, sql, nextPlan, keyColumns, start, settings, state, scans, nextStages, span, repair);
+    }
+
     public QueryEntry withStart(long nextStart) {
         return copyVersion(name, nextStart, state, scans, stages, span);
     }

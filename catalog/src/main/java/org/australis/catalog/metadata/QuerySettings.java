@@ -1,7 +1,9 @@
 package org.australis.catalog.metadata;
 
 import java.util.Map;
+import java.util.Objects;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.FallbackMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +15,21 @@ import org.jspecify.annotations.Nullable;
  * @param declaredOptions the WITH clause by lower-case name, without {@code boundary}; null if a catalog format before 7 stored the query
  */
 public record QuerySettings(
-        long maxDelayNanos, long retentionNanos, @Nullable Map<String, String> declaredOptions) {
+        long maxDelayNanos,
+        long retentionNanos,
+        FallbackMode fallback,
+        @Nullable Map<String, String> declaredOptions) {
+    public QuerySettings {
+        fallback = Objects.requireNonNullElse(fallback, FallbackMode.SPLIT);
+    }
+
     /** Returns the settings of a query that declares only {@code max_delay}. */
     public static QuerySettings ofMaxDelay(long maxDelayNanos) {
-        return new QuerySettings(maxDelayNanos, Timestamps.END, Map.of("max_delay", maxDelayNanos + "ns"));
+        return new QuerySettings(
+                maxDelayNanos, Timestamps.END, FallbackMode.SPLIT, Map.of("max_delay", maxDelayNanos + "ns"));
     }
 
     QuerySettings withUnlimitedRetention() {
-        return new QuerySettings(maxDelayNanos, Timestamps.END, declaredOptions);
+        return new QuerySettings(maxDelayNanos, Timestamps.END, fallback, declaredOptions);
     }
 }

@@ -17,6 +17,7 @@ import org.australis.catalog.metadata.QuerySettings;
 import org.australis.catalog.metadata.VersionState;
 import org.australis.catalog.metadata.VersionState.Draining.Phase;
 import org.australis.core.wire.Json;
+import org.australis.engine.plan.FallbackMode;
 import org.junit.jupiter.api.Test;
 
 class QueryEntryMigrationTest {
@@ -27,7 +28,7 @@ class QueryEntryMigrationTest {
             PlacementFixture.createPlan(1, 1, null),
             List.of(),
             0,
-            new QuerySettings(SECOND, END, null),
+            new QuerySettings(SECOND, END, FallbackMode.SPLIT, null),
             List.of(),
             List.of());
 

@@ -90,9 +90,11 @@ final class StatusTracker {
                         MissingInputs.merge(Stream.concat(stalledOn.stream(), outputMissing.stream())
                                 .toList()));
         };
-        if (fallbackCause != null && phase != Phase.STALLED && status.state() != FeedState.STABLE) {
+        boolean isStable = status.state() == FeedState.STABLE;
+        // No stable output can follow while a fragment is unreachable, also before the head has delivered anything.
+        if (fallbackCause != null && phase != Phase.STALLED && !(isStable && fallbackCause.isEmpty())) {
             status = new QueryEvent.Status(
-                    status.state(),
+                    isStable ? FeedState.TENTATIVE : status.state(),
                     MissingInputs.merge(Stream.concat(fallbackCause.stream(), status.missing().stream())
                             .toList()),
                     true);

@@ -118,7 +118,8 @@ final class QueryCreator {
     }
 
     private static QuerySettings createSettings(QueryOptions options) {
-        return new QuerySettings(options.maxDelayNanos(), options.retentionNanos(), options.declaredOptions());
+        return new QuerySettings(
+                options.maxDelayNanos(), options.retentionNanos(), options.fallback(), options.declaredOptions());
     }
 
     /** Describes the query as it would be created now. */

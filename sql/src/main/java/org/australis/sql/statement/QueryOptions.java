@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.KeyTolerance;
 import org.australis.core.schema.Schema;
+import org.australis.engine.plan.FallbackMode;
 import org.australis.sql.syntax.Position;
 
 /**
@@ -32,6 +33,7 @@ public record QueryOptions(
         OptionalLong boundary,
         List<String> keyTerms,
         long retentionNanos,
+        FallbackMode fallback,
         Position keyPosition,
         Map<String, String> declaredOptions) {
     /** Returns the indexes of the key columns in the query's result. */

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.FallbackMode;
 import org.australis.engine.plan.Placement;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
@@ -28,7 +29,16 @@ public final class StatementParser {
     private static final long LARGEST_MAX_DELAY = 86_400 * Timestamps.SECOND;
     private static final List<String> STREAM_OPTIONS = List.of("region", "site", "start", "paused");
     private static final List<String> QUERY_OPTIONS = List.of(
-            "max_delay", "replicas", "regions", "placement", "parallelism", "start", "key", "retention", "boundary");
+            "max_delay",
+            "replicas",
+            "regions",
+            "placement",
+            "parallelism",
+            "start",
+            "key",
+            "retention",
+            "boundary",
+            "fallback");
 
     private final TokenCursor cursor;
 
@@ -171,6 +181,7 @@ public final class StatementParser {
                 options.findTimestamp("boundary"),
                 options.getList("key"),
                 options.getLimit("retention"),
+                options.getChoice("fallback", List.of(FallbackMode.values())),
                 key == null ? position : key.position(),
                 options.getTextsExcept("boundary"));
     }

@@ -17,6 +17,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.FallbackMode;
 import org.australis.engine.plan.Placement;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
@@ -65,6 +66,7 @@ class StatementParserTest {
                         OptionalLong.empty(),
                         List.of("B"),
                         86_400 * Timestamps.SECOND,
+                        FallbackMode.SPLIT,
                         new Position("", 2, 41),
                         Map.of(
                                 "max_delay",
@@ -100,6 +102,7 @@ class StatementParserTest {
                         OptionalLong.empty(),
                         List.of(),
                         Timestamps.END,
+                        FallbackMode.SPLIT,
                         START,
                         Map.of()));
     }
