@@ -199,7 +199,9 @@ public final class FallbackHost {
             switch (FeedRequest.read(message)) {
                 case FeedRequest.Subscribe request when subscribedHead == null -> subscribe(session, request);
                 case FeedRequest.Fetch request
-                when headsByQueryId.get(request.feed().queryId()) instanceof FallbackHead head -> {
+                when headsByQueryId.containsKey(request.feed().queryId()) -> {
+                    FallbackHead head = Objects.requireNonNull(
+                            headsByQueryId.get(request.feed().queryId()));
                     transfer = head.getOutput().createTransfer(session, request.from(), request.to());
                     transfer.onWritable();
                 }

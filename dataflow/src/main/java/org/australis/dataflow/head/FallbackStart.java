@@ -1,6 +1,5 @@
 package org.australis.dataflow.head;
 
-import java.util.BitSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.australis.catalog.metadata.QueryStreams;
@@ -9,6 +8,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.input.InputProvider;
 import org.australis.dataflow.input.ScanReader;
+import org.australis.ingest.log.StreamSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +60,7 @@ public final class FallbackStart implements ScanReader.Listener {
                 Math.max(requestedFrom, Timestamps.subtract(liveFrom, MAX_DISTANCE_BEFORE_LIVE_INPUT)));
         outputFrom =
                 Math.clamp(outputFrom, Timestamps.MIN_ROW_TIME, Math.max(Timestamps.MIN_ROW_TIME, liveFrontier - 1));
-        BitSet unavailable = inputs.findCoverage(outputFrom, outputFrom + 1).unavailable();
+        StreamSet unavailable = inputs.findCoverage(outputFrom, outputFrom + 1).unavailable();
         boolean awaitsRegion = inputs.getIndex().getRegions().stream()
                 .anyMatch(region ->
                         isReachable.test(region.name()) && region.knownStreams().intersects(unavailable));
@@ -81,7 +81,7 @@ public final class FallbackStart implements ScanReader.Listener {
     }
 
     @Override
-    public void onLiveSpan(BitSet streams, long from, long to, long originNanos) {
+    public void onLiveSpan(StreamSet streams, long from, long to, long originNanos) {
         if (to != Timestamps.END) {
             firstSpanNanos = Math.min(firstSpanNanos, environment.clock().monotonicNanos());
             liveFrom = Math.min(liveFrom, from);

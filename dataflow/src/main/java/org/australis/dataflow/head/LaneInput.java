@@ -1,7 +1,7 @@
 package org.australis.dataflow.head;
 
-import java.util.BitSet;
 import org.australis.core.time.Span;
+import org.australis.ingest.log.StreamSet;
 import org.jspecify.annotations.Nullable;
 
 /** What the lane rule knows about the streams of a query. */
@@ -12,9 +12,9 @@ interface LaneInput {
      * @param unbuffered the streams whose rows this node does not hold
      * @param unavailable those of them that it cannot fetch either
      */
-    record Coverage(long to, BitSet unbuffered, BitSet unavailable) {}
+    record Coverage(long to, StreamSet unbuffered, StreamSet unavailable) {}
 
-    BitSet getStreams();
+    StreamSet getStreams();
 
     /** Returns the time before which all input is committed. */
     long getStableFrontier();
