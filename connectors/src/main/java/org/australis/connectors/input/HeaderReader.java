@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class HeaderReader {
     private static final int MAX_TITLE_LINE_COUNT = 100;
     private static final int MAX_LOOKAHEAD_LINE_COUNT = 2000;
-    private static final String AVRO_MAGIC = "Obj\1";
 
     private final Input input;
     private final TableDefinition table;
@@ -27,6 +26,7 @@ final class HeaderReader {
     private final Consumer<Rejection> rejections;
     private final List<Delimiter> delimiters;
     private final List<TextRecord> titleLines = new ArrayList<>();
+    private final EcsvMetadata metadata = new EcsvMetadata();
     private InputLayout layout;
     /** The line of the first whole JSON object of a pipe, or 0 until it is buffered. */
     private long objectLineNumber;
@@ -59,10 +59,10 @@ final class HeaderReader {
             if (mayContinueInput && !layout.isComment(text) && trySkipLineBeforeObject(line, lines)) {
                 continue;
             }
-            if (text.startsWith(AVRO_MAGIC)) {
+            if (text.startsWith(AvroContainer.MAGIC)) {
                 throw input.createError(
                         line.lineNumber(),
-                        "the file is Avro, which is not supported; convert it to JSON Lines or Parquet");
+                        "the file is Avro, which can be read only from a regular file that is named, or from Kafka");
             }
             if (text.indexOf('\0') >= 0) {
                 throw input.createError(
@@ -102,6 +102,7 @@ final class HeaderReader {
                     }
                 }
             } else if (comment != null) {
+                metadata.addComment(comment);
                 DelimitedFormat header = parseHeader(line.lineNumber(), comment);
                 if (header != null) {
                     commentedHeader = header;
@@ -110,6 +111,7 @@ final class HeaderReader {
             } else {
                 DelimitedFormat header = parseHeader(line.lineNumber(), line.text());
                 if (header != null) {
+                    metadata.requireUtc(input, table, layout);
                     formatText = line.text();
                     return header;
                 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
@@ -29,16 +30,57 @@ final class RecordConverter {
     private final @Nullable BlockScanner scanner;
 
     RecordConverter(Input input, ConversionRules rules, RecordFormat format) {
+        this(input, rules, format, format instanceof DelimitedFormat);
+    }
+
+    /** {@code appliesMasks} is false if {@code f.mask} can be a member of a field {@code f}, as in JSON. */
+    RecordConverter(Input input, ConversionRules rules, RecordFormat format, boolean appliesMasks) {
         this.input = input;
         this.format = format;
         table = rules.table();
         layout = rules.layout();
-        sources = new ColumnSources(input, rules, format.getFieldNames());
+        sources = new ColumnSources(input, rules, format.getFieldNames(), appliesMasks);
         scanner = switch (format) {
             case DelimitedFormat delimited ->
                 delimited.getDelimiter().toAsciiByte() == 0 ? null : new DelimitedScanner(delimited, layout);
             case JsonLinesFormat json -> new JsonScanner(json, layout);
         };
+    }
+
+    /** Returns a converter of JSON objects whose first one the user does not choose, so that it need not have every key that an expression reads. */
+    static RecordConverter createForOptionalKeys(Input input, ConversionRules rules, String firstRecord) {
+        List<String> absentKeys = new ArrayList<>();
+        Supplier<RecordConverter> compiler = () -> new RecordConverter(
+                input, rules, new JsonLinesFormat(rules.table(), rules.layout(), firstRecord, absentKeys));
+        if (!canCompile(compiler)) {
+            // The names include keywords and functions. Only the compiler can tell which of them are keys.
+            List<String> names = FieldNames.listReferencedNames(rules.table(), rules.layout()).stream()
+                    .distinct()
+                    .toList();
+            absentKeys.addAll(names);
+            for (String name : names) {
+                absentKeys.remove(name);
+                if (!canCompile(compiler)) {
+                    absentKeys.add(name);
+                }
+            }
+        }
+        return compiler.get();
+    }
+
+    private static boolean canCompile(Supplier<RecordConverter> compiler) {
+        try {
+            RecordConverter _ = compiler.get();
+            return true;
+        } catch (AustralisException _) {
+            return false;
+        }
+    }
+
+    /** Like {@link ColumnSources#findColumnType}. */
+    @Nullable
+    DataType findColumnType(int fieldIndex) {
+        return sources.findColumnType(fieldIndex);
     }
 
     boolean isValidRow(TextRecord line) {
@@ -54,7 +96,9 @@ final class RecordConverter {
      * record, which is several times slower.
      */
     RowChunk convertBlock(List<TextRecord> records, Predicate<RowAssembler> scan) {
-        Batch rows = table.reference() ? null : new RowAssembler(sources, records.size()).assembleRows(scan);
+        Batch rows = table.reference() || !sources.maskIndexesByField.isEmpty()
+                ? null
+                : new RowAssembler(sources, records.size()).assembleRows(scan);
         return rows != null
                 ? new RowChunk(input.name(), rows, records, List.of())
                 : convertRecords(records.stream()
@@ -116,6 +160,11 @@ final class RecordConverter {
         }
         @Nullable String[] fields = format.parseFields(source.text());
         if (fields != null) {
+            sources.maskIndexesByField.forEach((field, mask) -> {
+                if (Boolean.TRUE.equals(Values.convertObject(DataType.BOOLEAN.withNullable(true), fields[mask]))) {
+                    fields[field] = null;
+                }
+            });
             for (int index = 0; index < fields.length; index++) {
                 boolean isEmptyValue =
                         "".equals(fields[index]) && format instanceof DelimitedFormat && !sources.isStringField(index);

@@ -5,6 +5,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -44,6 +45,11 @@ class ReplaySchedulerTest {
         @Override
         public long findMinJobDuration() {
             return 0;
+        }
+
+        @Override
+        public Set<String> findInputRegions() {
+            return Set.of();
         }
 
         @Override
