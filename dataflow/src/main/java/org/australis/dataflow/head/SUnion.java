@@ -5,6 +5,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.australis.catalog.metadata.QueryStreams;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.feed.OriginTimeline;
@@ -12,6 +13,7 @@ import org.australis.dataflow.input.InputProvider;
 import org.australis.dataflow.input.ScanReader;
 import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.Coverage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only serializing input operator of a chain. It reduces the source streams of all scans to the frontiers, the coverage and the
@@ -140,6 +142,11 @@ final class SUnion implements LaneInput, ScanReader.Listener {
     @Override
     public boolean hasFixedRoot() {
         return hooks.hasFixedRoot();
+    }
+
+    @Override
+    public @Nullable Span getColdSpan() {
+        return hooks.getColdSpan();
     }
 
     @Override

@@ -24,6 +24,8 @@ public enum Service {
     LANES,
     /** One SELECT that runs once. The node checks the role for each table that it reads. */
     SELECT(Permission.READ),
+    /** The tentative output of a fallback head, with the messages of {@link #FEED}. A subscription requests the head. */
+    FALLBACK(Permission.READ),
     /** Ranges of immutable files. */
     FILE_TRANSFER;
 
@@ -54,6 +56,7 @@ public enum Service {
                 || this == INPUT
                 || this == LANES
                 || this == REPLAY
-                || this == SELECT;
+                || this == SELECT
+                || this == FALLBACK;
     }
 }

@@ -96,7 +96,7 @@ public final class DeployedBenchmark {
                 outputDirectory,
                 String.format(
                         Locale.ROOT,
-                        "%s, seed %d, rate %d, %d streams per site, %s boundaries, %d regions, %d queries (%08x), start %d, ramp %s, warm-up %s, fault %s, load %d s",
+                        "%s, seed %d, rate %d, %d streams per site, %s boundaries, %d regions, %d queries (%08x), subscriber regions %s, start %d, ramp %s, warm-up %s, fault %s, load %d s",
                         options.scenario().formatName(),
                         options.seed(),
                         options.rate(),
@@ -108,6 +108,7 @@ public final class DeployedBenchmark {
                                 .map(SkyWatchQuery::sql)
                                 .toList()
                                 .hashCode(),
+                        options.subscriberRegions(),
                         startSeconds,
                         options.ramp(),
                         options.warmup(),
