@@ -100,10 +100,8 @@ public final class ClusterNode {
                 endpoint,
                 catalog,
                 streams,
-                fragments::listStatuses,
-                fragments::listScanErrors,
+                fragments,
                 ingest::listUnrepairedPartitions,
-                fragments::isOverloaded,
                 heapUsedBytes,
                 ingest::findDiskProblem,
                 () -> describeCatalogProblem(voter));
@@ -180,6 +178,10 @@ public final class ClusterNode {
     /** Returns the status of the replicas on this node. */
     public List<ClusterStatus.FragmentStatus> listFragmentStatuses() {
         return fragments.listStatuses();
+    }
+
+    public List<ClusterStatus.FallbackStatus> listFallbackStatuses() {
+        return fragments.listFallbackStatuses();
     }
 
     private String describeCatalogProblem(@Nullable CatalogVoter voter) {
