@@ -33,6 +33,10 @@ final class ScaledStorm {
     private static final int SITE_COUNT = 60;
     private static final int STREAMS_PER_SITE = 1;
     private static final long SPLIT_DURATION = 600 * SECOND;
+
+    /** What one connection moves per round trip with the default send buffer of Linux, 4 MiB. */
+    private static final long SOCKET_WINDOW_BYTES = 2_600_000;
+
     private static final int TICKS_PER_SEGMENT = 5;
 
     /** In the split, event time passes this many times faster than the clock, since simulating idle nodes takes the most time. */
@@ -58,6 +62,7 @@ final class ScaledStorm {
                 defaults.spoolQuotaBytes() / SCALE,
                 (heapMebibytes << 20) / SCALE));
         world.getNetwork().setBandwidth(1_250_000_000L / SCALE);
+        world.getNetwork().setWindow(SOCKET_WINDOW_BYTES / SCALE);
         cluster = SimulatedSkyWatch.startCluster(
                 world, new LocalClusterOptions(REGION_COUNT, nodesPerRegion, WanProfile.RING));
         cluster.executeSql(SkyWatchWorkload.formatSchemaSql(null));

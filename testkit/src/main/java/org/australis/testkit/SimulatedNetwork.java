@@ -34,6 +34,7 @@ public final class SimulatedNetwork {
     private long remoteRoundTripNanos = 40 * Timestamps.MILLISECOND;
     private double jitterFraction = 0.1;
     private long bytesPerSecond = 125_000_000;
+    private long windowBytes = Long.MAX_VALUE;
     private BiFunction<String, byte[], byte[]> interceptor = (_, frame) -> frame;
     private long frameCount;
     private long byteCount;
@@ -73,6 +74,11 @@ public final class SimulatedNetwork {
     /** Sets the bandwidth of each direction of each connection (initially 1 Gbit/s). */
     public void setBandwidth(long bytesPerSecond) {
         this.bytesPerSecond = bytesPerSecond;
+    }
+
+    /** Also limits each direction of each connection to {@code byteCount} per round trip, as the kernel's socket buffers do. */
+    public void setWindow(long byteCount) {
+        windowBytes = byteCount;
     }
 
     /** Adds a delay to all that one process sends. 0 removes it. */
@@ -183,7 +189,10 @@ public final class SimulatedNetwork {
         frameCount++;
         byteCount += frame.length;
         traceHash = (traceHash * 31 + events.getTime()) * 31 + Arrays.hashCode(frame);
-        return frame.length * Timestamps.SECOND / bytesPerSecond;
+        long windowNanos = windowBytes == Long.MAX_VALUE
+                ? 0
+                : frame.length * getRoundTrip(sender.getRegion(), receiver.getRegion()) / windowBytes;
+        return Math.max(frame.length * Timestamps.SECOND / bytesPerSecond, windowNanos);
     }
 
     byte[] interceptFrame(String senderName, byte[] frame) {

@@ -37,7 +37,7 @@ final class RunningJob {
 
     private static final long HEAP_BYTES_PER_THREAD = 48 << 20;
 
-    /** The expected size of the buffered input, in multiples of {@code Capacities.creditBytes}, which is the window of one source. */
+    /** The expected size of the buffered input, in multiples of {@code Capacities.creditBytes}. */
     private static final int INPUT_CREDIT_COUNT = 16;
 
     /** What all jobs of a worker use. {@code threadLimit} returns the most threads for a job's next step. */

@@ -43,7 +43,7 @@ final class PeerSession implements SessionHandler {
                 handler,
                 self -> replica.endpoint
                         .messenger()
-                        .connectStripe(peer, Service.INGEST_REPLICATION, TrafficClass.INGEST, stripeIndex, self));
+                        .connectStripe(peer, Service.INGEST_REPLICATION, stripeIndex, self));
     }
 
     boolean isOpen() {

@@ -9,6 +9,7 @@ import org.australis.core.io.Transport;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the outgoing records of one link into numbered frames, keeps each until it is acknowledged, and accounts for credit
@@ -34,6 +35,7 @@ final class FrameWriter {
     private final int maxBodyBytes;
     private final boolean crossesRegions;
     private final Supplier<Path> activePath;
+    private @Nullable LinkStripes stripes;
     private final ArrayDeque<SentFrame> unacknowledgedFrames = new ArrayDeque<>();
     private final WireWriter body = new WireWriter();
     private long acknowledgedCount;
@@ -67,6 +69,11 @@ final class FrameWriter {
         refusal.writeString(String.valueOf(cause.getMessage()));
         refusal.writeBoolean(isDialerRemoved);
         return refusal.toByteArray();
+    }
+
+    /** Sends large frames on the connections of {@code newStripes}, each of which adds a credit. */
+    void setStripes(LinkStripes newStripes) {
+        stripes = newStripes;
     }
 
     void writeOpen(long sessionId, Service service) {
@@ -127,8 +134,10 @@ final class FrameWriter {
             ChunkedBytes frame =
                     ChunkedBytes.concatenateParts(List.of(ChunkedBytes.wrapArray(header), body.toChunks(), tail));
             messenger.addWanSentBytes(crossesRegions && !path.isClosed ? frame.getSize() : 0);
+            Transport.Connection connection =
+                    stripes != null && tail.getSize() > 0 ? stripes.selectConnection() : path.connection;
             unacknowledgedFrames.add(new SentFrame(
-                    path.isClosed ? frame.toByteArray()::clone : path.connection.sendAndRetain(frame), bodyBytes));
+                    path.isClosed ? frame.toByteArray()::clone : connection.sendAndRetain(frame), bodyBytes));
         }
         bytesInFlight += bodyBytes;
         bytesToAcknowledge = 0;
@@ -156,6 +165,12 @@ final class FrameWriter {
     /** Frees the unacknowledged frames of a link that has closed. */
     void releaseFrames() {
         recordAcknowledgement((int) acknowledgedCount + unacknowledgedFrames.size());
+    }
+
+    /** Makes the next frame on {@code path} follow a copy of all unacknowledged ones. */
+    void repeatFrames(Path path) {
+        path.nextSequence = Math.min(path.nextSequence, acknowledgedCount);
+        requireFrame();
     }
 
     /** Sends the unacknowledged frames that {@code path} has not carried. */
@@ -215,7 +230,8 @@ final class FrameWriter {
     }
 
     boolean hasCredit() {
-        return bytesInFlight + body.size() < messenger.getCreditBytes();
+        return bytesInFlight + body.size()
+                < (long) messenger.getCreditBytes() * (stripes == null ? 1 : stripes.countConnections());
     }
 
     /** Releases the frames before the one whose number has the low bits {@code sequence}. Returns whether there was any. */
@@ -232,6 +248,18 @@ final class FrameWriter {
             acknowledgedCount++;
         }
         return frameCount > 0;
+    }
+
+    /** Returns the sequence number of the data frame whose header continues at {@code reader}, after its type. */
+    static int peekSequence(WireReader reader) {
+        WireReader header = reader.duplicate();
+        header.readSlice(HEADER_BYTES - 1 - Integer.BYTES);
+        return header.readInt();
+    }
+
+    /** Returns the sequence number of the first data frame that has not been received. */
+    int getExpectedSequence() {
+        return (int) receivedCount;
     }
 
     /** Accounts for a received data frame, and returns false if it is a duplicate. */

@@ -12,6 +12,7 @@ import org.australis.transport.Authenticator;
  *
  * @param linkId a random number, which names the link together with the dialer's name and principal
  * @param isResumption whether the connection is a further path of an existing link
+ * @param isStripe whether it instead joins the {@link LinkStripes} of that link
  * @param catalogOrigin that of a node; see {@link Authenticator#getCatalogOrigin}
  */
 record Handshake(
@@ -21,12 +22,20 @@ record Handshake(
         PeerKind peerKind,
         long linkId,
         boolean isResumption,
-        long catalogOrigin) {
+        long catalogOrigin,
+        boolean isStripe) {
     static final int PROTOCOL_VERSION = 7;
     static final int MAX_BYTES = 1024;
 
     /** "AUST" in little-endian order. */
     private static final int MAGIC = 0x54535541;
+
+    /** The ordinals are part of the wire format. */
+    private enum Purpose {
+        NEW_LINK,
+        FURTHER_PATH,
+        STRIPE
+    }
 
     /** What the dialer claims to be. The ordinals are part of the wire format. */
     enum PeerKind {
@@ -44,6 +53,17 @@ record Handshake(
         }
     }
 
+    Handshake(
+            String name,
+            String token,
+            TrafficClass trafficClass,
+            PeerKind peerKind,
+            long linkId,
+            boolean isResumption,
+            long catalogOrigin) {
+        this(name, token, trafficClass, peerKind, linkId, isResumption, catalogOrigin, false);
+    }
+
     /** Creates the handshake of a client. */
     Handshake(String name, String token, TrafficClass trafficClass) {
         this(name, token, trafficClass, PeerKind.CLIENT);
@@ -52,6 +72,10 @@ record Handshake(
     /** Creates the handshake of a link that is never resumed. */
     Handshake(String name, String token, TrafficClass trafficClass, PeerKind peerKind) {
         this(name, token, trafficClass, peerKind, 0, false, 0);
+    }
+
+    Handshake toStripe() {
+        return new Handshake(name, token, trafficClass, peerKind, linkId, true, catalogOrigin, true);
     }
 
     byte[] encode() {
@@ -63,7 +87,7 @@ record Handshake(
         writer.writeEnum(trafficClass);
         writer.writeEnum(peerKind);
         writer.writeLong(linkId);
-        writer.writeBoolean(isResumption);
+        writer.writeEnum(isStripe ? Purpose.STRIPE : isResumption ? Purpose.FURTHER_PATH : Purpose.NEW_LINK);
         if (catalogOrigin != 0) {
             writer.writeLong(catalogOrigin);
         }
@@ -89,14 +113,20 @@ record Handshake(
         if (name.chars().anyMatch(Character::isISOControl)) {
             throw AustralisException.invalid("the name in the handshake has a control character");
         }
+        String token = reader.readString();
+        TrafficClass trafficClass = reader.readEnum(TrafficClass.values());
+        PeerKind peerKind = reader.readEnum(PeerKind.values());
+        long linkId = reader.readLong();
+        Purpose purpose = reader.readEnum(Purpose.values());
         return new Handshake(
                 name,
-                reader.readString(),
-                reader.readEnum(TrafficClass.values()),
-                reader.readEnum(PeerKind.values()),
-                reader.readLong(),
-                reader.readBoolean(),
-                reader.remaining() > 0 ? reader.readLong() : 0);
+                token,
+                trafficClass,
+                peerKind,
+                linkId,
+                purpose != Purpose.NEW_LINK,
+                reader.remaining() > 0 ? reader.readLong() : 0,
+                purpose == Purpose.STRIPE);
     }
 
     /** Checks the claim against the token or against {@code certifiedName}, the name in the connection's certificate. */

@@ -21,6 +21,7 @@ final class InboundConnection implements Transport.Handler {
     private @Nullable Path path;
     private Transport.@Nullable NestedTlsConnection nestedConnection;
     private @Nullable InboundConnection nestedHandler;
+    private Transport.@Nullable Handler stripeHandler;
     private boolean refused;
 
     InboundConnection(SessionMessenger messenger, Transport.Connection connection) {
@@ -43,6 +44,8 @@ final class InboundConnection implements Transport.Handler {
     public void onBorrowedFrame(byte[] buffer, int length) {
         if (path != null) {
             path.link.receiveFrame(path, new WireReader(buffer, 0, length));
+        } else if (stripeHandler != null) {
+            stripeHandler.onBorrowedFrame(buffer, length);
         } else if (nestedConnection != null) {
             nestedConnection.receiveCarrierFrame(Arrays.copyOf(buffer, length));
         } else if (!refused) {
@@ -55,6 +58,8 @@ final class InboundConnection implements Transport.Handler {
         handshakeTimer.cancel();
         if (path != null) {
             path.link.closePath(path, cause);
+        } else if (stripeHandler != null) {
+            stripeHandler.onClose(cause);
         } else if (nestedConnection != null && nestedHandler != null) {
             nestedConnection.close();
             nestedHandler.onClose(cause);
@@ -97,8 +102,15 @@ final class InboundConnection implements Transport.Handler {
                 acceptNestedConnection();
                 return;
             }
-            path = attachToLink(handshake, principal);
-            if (path == null) {
+            if (handshake.isStripe()) {
+                Link link = messenger.findResumedLink(handshake, principal);
+                stripeHandler = link == null || handshake.peerKind() != Handshake.PeerKind.NODE
+                        ? null
+                        : link.acceptStripe(connection);
+            } else {
+                path = attachToLink(handshake, principal);
+            }
+            if (path == null && stripeHandler == null) {
                 refused = true;
                 connection.send(new byte[] {(byte) FrameType.UNKNOWN_LINK.ordinal()});
             } else {

@@ -58,6 +58,13 @@ final class Link {
     private final HeapBudget.Account nodeMessageAccount;
 
     private final MessageQueues queues;
+
+    /** Null unless this is a BULK link between nodes. */
+    private final @Nullable LinkStripes stripes;
+
+    /** Null unless this side dials {@link #stripes}. */
+    private final @Nullable ReorderBuffer reorderBuffer;
+
     private Scheduler.@Nullable Timer postponedHeartbeat;
     private long partialByteCount;
     private long nextSessionId;
@@ -94,6 +101,13 @@ final class Link {
         queues = new MessageQueues(writer, messenger.getHeap());
         nodeMessageAccount = messenger.getHeap().openAccount(HeapBudget.Holder.MESSAGES);
         paths = new PathSelector(messenger, peerClock, writer, createPath(connection, kind));
+        stripes = trafficClass == TrafficClass.BULK && !handshake.peerKind().isClient()
+                ? new LinkStripes(messenger, this, writer)
+                : null;
+        reorderBuffer = stripes != null && dialer != null ? new ReorderBuffer(messenger.getHeap()) : null;
+        if (stripes != null && dialer == null) {
+            writer.setStripes(stripes);
+        }
         lastReceiveNanos = observerClock.getEventNanos();
     }
 
@@ -166,6 +180,11 @@ final class Link {
         Path path = createPath(connection, kind);
         paths.addPath(path);
         return path;
+    }
+
+    /** See {@link LinkStripes#acceptStripe}. */
+    Transport.@Nullable Handler acceptStripe(Transport.Connection connection) {
+        return stripes == null ? null : stripes.acceptStripe(connection);
     }
 
     /** On the dialer, probes and closes the standby paths as needed, and returns the state of the active one. */
@@ -286,7 +305,11 @@ final class Link {
         if (!writer.hasFramesInFlight()) {
             paths.recordAcknowledgement();
         }
+        if (stripes != null && dialer != null) {
+            stripes.closeUnusedStripes(now);
+        }
         if (getSilenceNanos() >= timeouts.base().sessionTimeoutNanos()
+                && (stripes == null || !stripes.hasUndeliveredFrames())
                 && !getActivePath().connection.hasUndeliveredFrames()) {
             close("no frame arrived for " + getSilenceNanos() / Timestamps.MILLISECOND + " ms");
         } else {
@@ -328,7 +351,7 @@ final class Link {
                 throw reader.createError("unexpected frame type " + type);
             }
             switch (type) {
-                case DATA -> readData(path, reader);
+                case DATA -> readDataInOrder(path, reader);
                 case REFUSAL -> readRefusal(path, reader, Objects.requireNonNull(dialer));
                 case PROBE ->
                     paths.answerProbe(
@@ -384,6 +407,12 @@ final class Link {
         cancelPostponedHeartbeat();
         writer.releaseFrames();
         paths.closeAllPaths();
+        if (stripes != null) {
+            stripes.closeAllStripes();
+        }
+        if (reorderBuffer != null) {
+            reorderBuffer.discardFrames();
+        }
         partialMessagesBySession.clear();
         queues.discardAllMessages();
         partialMessageBytes.close();
@@ -430,6 +459,24 @@ final class Link {
         close(message);
         if (reader.remaining() > 0 && reader.readBoolean()) {
             messenger.getAuthenticator().recordOwnRemoval();
+        }
+    }
+
+    private void readDataInOrder(Path path, WireReader reader) {
+        if (stripes == null || reorderBuffer == null) {
+            readData(path, reader);
+            return;
+        }
+        int sequence = FrameWriter.peekSequence(reader);
+        stripes.recordReceipt(reader.remaining());
+        if (sequence - writer.getExpectedSequence() > 0) {
+            reorderBuffer.addFrame(sequence, new ReorderBuffer.Frame(path, reader.readRaw(reader.remaining())));
+            return;
+        }
+        reorderBuffer.removeFrame(sequence);
+        readData(path, reader);
+        for (ReorderBuffer.Frame frame; (frame = reorderBuffer.removeFrame(writer.getExpectedSequence())) != null; ) {
+            readData(frame.path(), new WireReader(frame.bytes()));
         }
     }
 

@@ -12,11 +12,10 @@ public interface Messenger {
     Session connect(String nodeName, Service service, TrafficClass trafficClass, SessionHandler handler);
 
     /**
-     * Returns a session like {@link #connect}, on one connection per {@code stripeIndex}, for a transfer that
+     * Returns an INGEST session like {@link #connect}, on one connection per {@code stripeIndex}, for a transfer that
      * one flow cannot carry. Index 0 is the usual connection.
      */
-    Session connectStripe(
-            String nodeName, Service service, TrafficClass trafficClass, int stripeIndex, SessionHandler handler);
+    Session connectStripe(String nodeName, Service service, int stripeIndex, SessionHandler handler);
 
     /** Accepts sessions of a service. An accepted session is open when {@code acceptor} gets it. */
     void listen(Service service, Function<Session, SessionHandler> acceptor);

@@ -114,9 +114,9 @@ public final class SessionMessenger implements Messenger {
     }
 
     @Override
-    public Session connectStripe(
-            String nodeName, Service service, TrafficClass trafficClass, int stripeIndex, SessionHandler handler) {
-        return getDialer(new DialerKey(nodeName, trafficClass, stripeIndex)).addSession(service, handler);
+    public Session connectStripe(String nodeName, Service service, int stripeIndex, SessionHandler handler) {
+        return getDialer(new DialerKey(nodeName, TrafficClass.INGEST, stripeIndex))
+                .addSession(service, handler);
     }
 
     @Override

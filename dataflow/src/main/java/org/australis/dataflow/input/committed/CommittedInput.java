@@ -27,11 +27,13 @@ public final class CommittedInput {
     /** A smaller payload would leave most of its page unused. */
     private static final int MIN_SPILL_BYTES = 512;
 
+    /** The largest window of one source, in multiples of {@code Capacities.creditBytes}. A far link has several connections. */
+    private static final long MAX_WINDOW_CREDIT_COUNT = 4;
+
     private final Endpoint endpoint;
     private final Function<PartitionId, List<String>> memberLister;
     private final Map<String, Long> failureNanosByMember = new HashMap<>();
     private final SpillMemory spillMemory;
-    private final ReadStripes stripes;
     private ToIntBiFunction<PartitionId, String> loadRanker = (_, _) -> 0;
     private long spilledBytes;
 
@@ -46,7 +48,6 @@ public final class CommittedInput {
         this.spillMemory = spillMemory;
         this.endpoint = endpoint;
         this.memberLister = memberLister;
-        stripes = new ReadStripes(endpoint);
     }
 
     /** Readers ask a partition's members in one region in ascending order of {@code newLoadRanker}. */
@@ -68,7 +69,9 @@ public final class CommittedInput {
                         endpoint,
                         this,
                         source,
-                        Math.min(windowBytes, endpoint.capacities().creditBytes()),
+                        Math.min(
+                                windowBytes,
+                                MAX_WINDOW_CREDIT_COUNT * endpoint.capacities().creditBytes()),
                         listener));
     }
 
@@ -101,10 +104,6 @@ public final class CommittedInput {
                 .sorted(Comparator.<String>comparingInt(member -> regions.indexOf(regions.get(members.indexOf(member))))
                         .thenComparingInt(loadFinder))
                 .toList();
-    }
-
-    ReadStripes getStripes() {
-        return stripes;
     }
 
     /** Returns null if {@code payload} must stay in the heap. */

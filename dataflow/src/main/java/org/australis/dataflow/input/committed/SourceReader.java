@@ -17,8 +17,10 @@ import org.australis.dataflow.input.wire.EncodedRows;
 import org.australis.dataflow.input.wire.InputMessage;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.transport.Endpoint;
+import org.australis.transport.session.Service;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.SessionHandler;
+import org.australis.transport.session.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the rows of one source under credit. When a member fails or refuses, the next one continues where it has stopped. */
@@ -187,7 +189,7 @@ final class SourceReader implements SessionHandler {
 
     private void closeSession() {
         if (session != null) {
-            input.getStripes().closeSession(session);
+            session.close();
             session = null;
         }
     }
@@ -269,7 +271,7 @@ final class SourceReader implements SessionHandler {
     private void askNextMember() {
         if (!remainingMembers.isEmpty()) {
             timeout.recordActivity();
-            session = input.getStripes().openSession(remainingMembers.remove(), this);
+            session = endpoint.messenger().connect(remainingMembers.remove(), Service.INPUT, TrafficClass.BULK, this);
             return;
         }
         firstFailureNanos = Math.min(firstFailureNanos, endpoint.monotonicNanos());
