@@ -20,7 +20,7 @@ A turn of `NettyEventLoop` is:
 | Phase | Bound |
 |---|---|
 | Poll the sockets, unless events of the last poll are left | 256 KiB per connection |
-| Network events | 10 ms of work |
+| Network events | 10 ms of work. While events are left over, as long as the rest of the last turn, up to 100 ms |
 | Timers that were due at the poll | |
 | Tasks, then the tasks that these queue | 1 ms for the latter |
 | One flush per connection | |

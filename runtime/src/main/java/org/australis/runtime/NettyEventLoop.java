@@ -38,7 +38,9 @@ final class NettyEventLoop implements Scheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(NettyEventLoop.class);
     private static final long SLICE_NANOS = Timestamps.MILLISECOND;
     /** The work on network events after which timers and tasks get their turn. */
-    private static final long NETWORK_PHASE_NANOS = 10 * SLICE_NANOS;
+    private static final long MIN_NETWORK_PHASE_NANOS = 10 * SLICE_NANOS;
+
+    private static final long MAX_NETWORK_PHASE_NANOS = 100 * SLICE_NANOS;
     /** Long enough that the scans of one boundary usually share their frames. */
     private static final long COMPUTATION_PHASE_NANOS = 10 * SLICE_NANOS;
     /** A saturated loop runs background tasks once in this period, for a fifth of it. */
@@ -78,6 +80,9 @@ final class NettyEventLoop implements Scheduler {
 
     private final Set<Runnable> shutdownTasks = new HashSet<>();
     private byte[] frameBuffer = new byte[0];
+    /** While events are left over, they get as long as the rest of the last turn took. Timers and tasks cost more when input is late. */
+    private long networkPhaseNanos = MIN_NETWORK_PHASE_NANOS;
+
     private long lastBackgroundNanos;
     private long nextWakeUpNanos;
     private long coalescingResumeNanos;
@@ -369,6 +374,8 @@ final class NettyEventLoop implements Scheduler {
                 && computations.isEmpty()
                 && timers.getFirstKey() > pollNanos;
         runNetworkEvents(pollNanos);
+        long networkEndNanos = clock.monotonicNanos();
+        long maxPhaseNanos = networkEvents.isEmpty() ? MIN_NETWORK_PHASE_NANOS : MAX_NETWORK_PHASE_NANOS;
 
         runUrgentTimers();
         // A timer runs only after a poll that followed its deadline, so a pause is not mistaken for a silent peer.
@@ -387,13 +394,15 @@ final class NettyEventLoop implements Scheduler {
         } else if (isIdle || pollNanos - lastBackgroundNanos >= BACKGROUND_PERIOD_NANOS) {
             runBackgroundSlice(isIdle ? SLICE_NANOS : BACKGROUND_PERIOD_NANOS / 5);
         }
-        stallDetector.endTurn(clock.monotonicNanos());
+        long endNanos = clock.monotonicNanos();
+        networkPhaseNanos = Math.clamp(endNanos - networkEndNanos, MIN_NETWORK_PHASE_NANOS, maxPhaseNanos);
+        stallDetector.endTurn(endNanos);
     }
 
     private void runNetworkEvents(long startNanos) {
         long workNanos = 0;
         long previousNanos = startNanos;
-        while (!networkEvents.isEmpty() && workNanos < NETWORK_PHASE_NANOS) {
+        while (!networkEvents.isEmpty() && workNanos < networkPhaseNanos) {
             runTask(networkEvents.remove());
             long nowNanos = clock.monotonicNanos();
             // The cap keeps one pause of the process from ending the phase.

@@ -125,6 +125,26 @@ class NettyEventLoopTest {
     }
 
     @Test
+    void leftoverNetworkEventsGetAsMuchTimeAsLongTimers() throws Exception {
+        AtomicInteger eventCount = new AtomicInteger();
+        CompletableFuture<Integer> secondPhaseEventCount = new CompletableFuture<>();
+        loop.post(() -> {
+            for (int index = 0; index < 200; index++) {
+                loop.queueNetworkEvent(() -> {
+                    spin(Timestamps.MILLISECOND);
+                    eventCount.incrementAndGet();
+                });
+            }
+            loop.schedule(0, () -> {
+                spin(100 * Timestamps.MILLISECOND);
+                eventCount.set(0);
+                loop.schedule(0, () -> secondPhaseEventCount.complete(eventCount.get()));
+            });
+        });
+        assertThat(secondPhaseEventCount.get()).isGreaterThanOrEqualTo(50);
+    }
+
+    @Test
     void stopsAtOnceAfterAnException() {
         loop.post(() -> {
             loop.execute(() -> log.add("after the exception"));

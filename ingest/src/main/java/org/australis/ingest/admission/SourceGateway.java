@@ -229,15 +229,7 @@ public final class SourceGateway {
 
     /** Returns the indexes of a segment's streams, or null if the creation of one is not known to be committed. */
     private @Nullable StreamSet findStreams(SourceMessage.Segment message) {
-        StreamSet streams = new StreamSet();
-        for (String name : message.streams()) {
-            int index = member.getStore().getCommitted().findStreamIndex(name);
-            if (index < 0) {
-                return null;
-            }
-            streams.set(index);
-        }
-        return streams;
+        return member.getStore().getCommitted().findStreamIndexes(message.streams());
     }
 
     private void answerSegment(Session session, SourceMessage.Segment message) {

@@ -2,9 +2,7 @@ package org.australis.ingest.state;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.australis.core.time.Timestamps;
@@ -16,6 +14,7 @@ import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.log.StreamSets;
 import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
+import org.jspecify.annotations.Nullable;
 
 /** The result of applying a prefix of the log. Its size does not depend on the number of segments. */
 public final class PartitionState {
@@ -33,7 +32,7 @@ public final class PartitionState {
     /** A superset of the streams that are paused, or have a restore time or an abandoned span. */
     private final StreamSet interruptedStreams = new StreamSet();
 
-    private final Map<String, Integer> streamIndexes = new HashMap<>();
+    private final StreamNames streamNames = new StreamNames();
     private final List<Fence> fences = new ArrayList<>();
     private List<LogPosition> termStarts = List.of();
     private long lastIndex;
@@ -113,7 +112,12 @@ public final class PartitionState {
 
     /** Returns the index of a stream, or -1. */
     public int findStreamIndex(String name) {
-        return streamIndexes.getOrDefault(name, -1);
+        return streamNames.findIndex(name);
+    }
+
+    /** Returns the indexes of the streams with {@code names}, or null if one is unknown. */
+    public @Nullable StreamSet findStreamIndexes(List<String> names) {
+        return streamNames.findIndexes(names);
     }
 
     /** Returns the indexes of the streams that are in {@code state}. */
@@ -265,7 +269,7 @@ public final class PartitionState {
     }
 
     private void addStream(StreamProgress stream) {
-        streamIndexes.put(stream.getDefinition().name(), streams.size());
+        streamNames.addStream(stream.getDefinition().name(), streams.size());
         streams.add(stream);
     }
 }

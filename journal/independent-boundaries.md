@@ -1,0 +1,39 @@
+# Members publish independent boundaries on a grid
+
+**Problem.** A beam that reports by itself ends its segments at its own times. Each segment was one span for every reader, one group in
+each set of spans, and one entry in each progress message. These sets were searched and copied per segment, and grew with the lag.
+500 such streams at 10 segments per second reached a lag of 36 s.
+
+**Decision.** While a partition has more than 16 distinct boundaries, its member cuts the live input at the heartbeat grid
+(`BoundaryRounder`) and rounds progress down to it (`ProgressReader`). All streams then share a few spans per cell. The log, and every result, is unchanged.
+The part of a segment after the last grid time waits for the next segment, or for three quarters of the delay.
+
+## Measurements
+
+One region of two nodes, 21 Sky Watch queries and a checksum query, on 5 cores of a machine at a load of 40 to 100. Each figure is one run.
+
+| Change | Streams and period | Largest lag | Cores |
+|---|---|---|---|
+| Before | 850, 100 ms | 38.7 s | Saturated |
+| The grid, and sets of streams that store only their range of words | 850, 100 ms | 0.9 s | 1.1 |
+| | The same, 30 s after a pause of 5 s | 1.7 s | |
+| | 3,000, 1 s | 37 s | Saturated |
+| Tails that time out together end at about the square root of their number of times. Progress stays rounded until a stream is idle | 3,000, 1 s | 1.6 s | 1.6 |
+| Indexes of held spans and of offers; progress lists at most three spans per group | 850, 100 ms, 30 s after a pause of 5 s | 1.0 s | 1.1 |
+
+A local split of 30 s, with three regions and 50 independent streams per site, had no late row and was corrected in 13.4 s.
+One of 90 s, with 72 streams per site on saturated cores and heaps of 256 MiB, had 3,528 late rows after the healing and took 42 s.
+
+## Not chosen
+
+| Option | Reason |
+|---|---|
+| Publish each tail at its exact end | A stream whose period exceeds the delay times out on every segment, so nothing is shared. This was the collapse at 3,000 streams. |
+| Round a tail up | It would claim a span that the source has not sent. |
+| Steps with one boundary per stream | Every operator assumes one boundary per input. |
+| The primary logs one entry per cell | It would remove the remaining cost, about 3 µs per segment in commit and in replay. It delays acknowledgements, and changes what a retry is compared with. |
+
+## Remaining
+
+- Backlog is committed and replayed per segment, so a correction takes longer than with aligned boundaries.
+- Tails that time out together end at or after their last rows, but before their segments' ends. A timer in the remainder fires once the stream is idle and progress is exact.
