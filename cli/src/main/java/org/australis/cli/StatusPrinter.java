@@ -50,6 +50,17 @@ final class StatusPrinter {
             output.println();
             printQueries(status.queries());
         }
+        printDeprioritizedQueries(status.queries());
+    }
+
+    private void printDeprioritizedQueries(List<ClusterStatus.QueryStatus> queries) {
+        for (ClusterStatus.QueryStatus query : queries) {
+            query.fragments().stream()
+                    .filter(fragment -> fragment.cost().deprioritized())
+                    .map(fragment -> query.name() + " runs last on the saturated node " + fragment.node() + ", where it uses " + fragment.cost().queryCores() + " cores")
+                    .distinct()
+                    .forEach(output::println);
+        }
     }
 
     void printQueryDetails(ClusterStatus status) {
@@ -77,6 +88,7 @@ final class StatusPrinter {
                 .filter(query -> query.scanErrorCount() > 0)
                 .forEach(query -> output.println(query.scanErrorCount() + " expression errors in the scans of "
                         + query.name() + " yielded NULL"));
+        printDeprioritizedQueries(status.queries());
     }
 
     /** Says what is missing and why, on one line. */

@@ -101,6 +101,7 @@ public final class FragmentHost {
                 consumerCheckpoints,
                 readerLeases,
                 resources.largeOutputSlots(),
+                resources.shares(),
                 new StateCopyQueue(endpoint.environment()));
         inputServer = new InputServer(endpoint, partitions, this::listTableStreams, this::recordInputCheckpoint);
         input = new InputService(endpoint, catalog);
@@ -125,7 +126,10 @@ public final class FragmentHost {
         replay.start();
         Futures.addCallbacks(
                 inputServer.awaitFirstSubscription(), firstScan::complete, firstScan::completeExceptionally);
-        LoadMeter meter = new LoadMeter(endpoint.environment().clock());
+        LoadMeter meter = new LoadMeter(
+                endpoint.environment().clock(),
+                resources.shares(),
+                Objects.requireNonNullElse(endpoint.config().getNode(endpoint.name()).cores(), scheduler.getCoreCount()));
         endpoint.rpc()
                 .register(
                         MeasuredLoad.MEASURE_LOAD,

@@ -1,5 +1,6 @@
 package org.australis.dataflow;
 
+import org.australis.dataflow.step.CpuShares;
 import org.australis.dataflow.step.WorkerSlots;
 import org.australis.transport.Endpoint;
 
@@ -12,4 +13,4 @@ record ReplicaServices(
         ConsumerCheckpoints consumerCheckpoints,
         ReaderLeases readerLeases,
         WorkerSlots largeStepSlots,
-        StateCopyQueue stateCopies) {}
+        CpuShares shares, StateCopyQueue stateCopies) {}

@@ -1,5 +1,6 @@
 package org.australis.dataflow;
 
+import org.australis.dataflow.step.CpuShares;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -35,6 +36,7 @@ final class StageReplica implements MemoryGuard.Replica {
     private final DeployedQuery query;
     private final FragmentId id;
     private final CostMeter costMeter;
+    private final CpuShares shares;
     private final ReplicaStore store;
     private final ReplicaOutput output;
     private final ReplicaLifecycle lifecycle;
@@ -53,6 +55,7 @@ final class StageReplica implements MemoryGuard.Replica {
 
     StageReplica(ReplicaServices services, StageRuntime runtime, DeployedQuery query, FragmentId id) {
         endpoint = services.endpoint();
+        shares = services.shares();
         this.query = query;
         this.id = id;
         StateLoader loader = new StateLoader(query, id);
@@ -242,7 +245,7 @@ final class StageReplica implements MemoryGuard.Replica {
                                 loggedFrontier, run == null ? loggedFrontier : lifecycle.getStableFrontier()),
                 damageStart != Timestamps.END,
                 status.state() == FeedState.CORRECTING ? correction.estimateCorrection() : null,
-                costMeter.getCost());
+                costMeter.getCost(shares));
     }
 
     OpenSessions.Replica getOpenSessions() {

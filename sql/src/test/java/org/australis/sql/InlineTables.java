@@ -51,7 +51,11 @@ final class InlineTables {
     }
 
     QueryPlan planQuery(String select) {
-        return QueryPlanner.plan(SqlText.of(select), catalog, new PlannerOptions(Placement.FUSED, 1));
+        return planQuery(select, 1);
+    }
+
+    QueryPlan planQuery(String select, int parallelism) {
+        return QueryPlanner.plan(SqlText.of(select), catalog, new PlannerOptions(Placement.FUSED, parallelism));
     }
 
     List<String> runQuery(String select) {

@@ -1,5 +1,10 @@
 package org.australis.sql;
 
+import org.australis.engine.ScanPartitioner;
+import org.australis.engine.PipelineCompiler;
+import org.australis.core.batch.RowHash;
+import org.australis.core.batch.Batch;
+import org.australis.engine.Pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -95,5 +100,31 @@ class ScanSelectionTest {
             errorCount += verifySelection(tables.planQuery(select), select);
         }
         assertThat(errorCount).isPositive();
+    }
+
+    @Test
+    void scanOfAPartitionsRowsEmitsThatPartitionOfItsOutput() {
+        int partitionedCount = 0;
+        for (int index = 0; index < 150; index++) {
+            String keys = drawWord("i n x r d s x,s s,i,r");
+            String select = "SELECT %s, COUNT(*) AS row_count, SUM(n) AS total, COUNT(DISTINCT s) AS text_count FROM TABLE(HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '2' SECOND)) WHERE %s GROUP BY window_start, window_end, %s %s"
+                    .formatted(keys, generatePredicate(random.nextInt(3)), keys, random.nextBoolean() ? "" : "HAVING COUNT(*) > 20");
+            int partitionCount = random.nextInt(2, 6);
+            QueryPlan plan = tables.planQuery(select, partitionCount);
+            Pipeline wholeScan = PipelineCompiler.compileScan(plan, 0, OPTIONS).create();
+            wholeScan.accept(0, tables.getRows("t"));
+            List<Batch> expected = RowHash.partition(wholeScan.advance(Timestamps.END), plan.scans().getFirst().outputKeys(), partitionCount);
+            for (int partition = 0; partition < partitionCount; partition++) {
+                ScanPartitioner partitioner = ScanPartitioner.tryCreate(plan.scans().getFirst(), partitionCount, partition);
+                if (partitioner != null) {
+                    Pipeline scan = PipelineCompiler.compileScan(plan, 0, OPTIONS).create();
+                    scan.accept(0, partitioner.selectRows(tables.getRows("t")));
+                    assertThat(RowHash.computeDigest(scan.advance(Timestamps.END))).as(select).isEqualTo(RowHash.computeDigest(expected.get(partition)));
+                    assertThat(wholeScan.getErrorCount()).as(select).isZero();
+                    partitionedCount++;
+                }
+            }
+        }
+        assertThat(partitionedCount).isGreaterThan(200);
     }
 }

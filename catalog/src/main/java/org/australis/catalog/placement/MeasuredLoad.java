@@ -5,7 +5,8 @@ import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.AdminMethods;
 
 /**
- * The share of one node's event loop that lanes have spent on live input since the last request.
+ * The share of one node's event loop that lanes have spent on live input since the last request. A replica counts half of its share of
+ * the node's cores instead if that is more.
  *
  * @param total includes scans, and replicas that cannot move now
  */

@@ -21,6 +21,11 @@ public final class RowHash {
         return hashes;
     }
 
+    /** Returns the partition of a row whose keys have {@code keyHash}. */
+    public static int findPartition(long keyHash, int partitionCount) {
+        return Math.floorMod(keyHash, partitionCount);
+    }
+
     /** Splits a batch into {@code partitionCount} batches by the hash of the key columns. */
     public static List<Batch> partition(Batch batch, List<Integer> keyColumns, int partitionCount) {
         if (partitionCount == 1 || batch.isEmpty()) {
@@ -29,7 +34,7 @@ public final class RowHash {
         long[] hashes = hashKeys(batch, keyColumns);
         int[] counts = new int[partitionCount];
         for (int row = 0; row < hashes.length; row++) {
-            hashes[row] = Math.floorMod(hashes[row], partitionCount);
+            hashes[row] = findPartition(hashes[row], partitionCount);
             counts[(int) hashes[row]]++;
         }
         int[][] rows = IntStream.of(counts).mapToObj(int[]::new).toArray(int[][]::new);

@@ -1,5 +1,7 @@
 package org.australis.dataflow.chain;
 
+import org.australis.dataflow.step.QueryLoad;
+import org.australis.dataflow.step.CpuShares;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -50,6 +52,7 @@ final class ChunkRunner {
                         limit,
                         continuesScanSteps ? 0 : rowCount));
         runningPipeline = pipeline.getPipeline();
+        long requestNanos = context.getNowNanos();
         return startComputation(
                         () -> computeChunk(pipeline, input, limit, label, false), rowCount, pipeline.getCursor(), limit)
                 .thenCompose(chunk -> chunk.isPresent()
@@ -66,6 +69,7 @@ final class ChunkRunner {
                     }
                     runningPipeline = null;
                     cost.recordStep(rowCount, chunk.orElseThrow().durationNanos());
+                    resources.shares().recordStep(program.costMeter().getQueryLoad(), requestNanos, chunk.orElseThrow().durationNanos());
                     program.costMeter()
                             .recordChunk(
                                     continuesScanSteps ? 0 : rowCount,
@@ -92,15 +96,18 @@ final class ChunkRunner {
         }
         long estimatedNanos = cost.estimateTypicalNanos(rowCount, from, to);
         WorkerSlots slots = context.resources().liveSlots();
-        return slots.canQueueStep(estimatedNanos)
+        CpuShares shares = context.resources().shares();
+        QueryLoad load = program.costMeter().getQueryLoad();
+        long order = shares.computeOrder(load, startNanos);
+        return slots.canQueueStep(estimatedNanos) && !shares.isAboveShare(load)
                 ? slots.queueStep(
                         estimatedNanos,
-                        startNanos,
+                        order,
                         false,
                         computation,
                         chunk -> chunk.map(value -> value.output().estimateBytes())
                                 .orElse(0L))
-                : slots.runInSlot(startNanos, false, computation);
+                : slots.runInSlot(order, false, computation);
     }
 
     private Optional<Chunk> computeChunk(

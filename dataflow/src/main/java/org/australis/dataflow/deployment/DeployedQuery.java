@@ -1,5 +1,6 @@
 package org.australis.dataflow.deployment;
 
+import org.australis.dataflow.step.QueryLoad;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.List;
@@ -55,6 +56,7 @@ public final class DeployedQuery {
 
     private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
     private final Map<Integer, Selection> selections = new HashMap<>();
+    private final QueryLoad load;
     private QueryEntry entry;
     private QueryFailures failures;
 
@@ -72,7 +74,12 @@ public final class DeployedQuery {
         this.capacities = capacities;
         this.catalog = catalog;
         this.entry = entry;
+        load = new QueryLoad(entry.maxDelayNanos());
         failures = new QueryFailures(entry, List.of());
+    }
+
+    public QueryLoad getLoad() {
+        return load;
     }
 
     public Catalog getCatalog() {
@@ -332,7 +339,7 @@ public final class DeployedQuery {
                 capacities.stepRowCount(),
                 getStep(step).outputKeys(),
                 countOutputs(step),
-                new CostMeter());
+                new CostMeter(load));
     }
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {

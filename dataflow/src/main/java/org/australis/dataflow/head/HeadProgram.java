@@ -1,5 +1,7 @@
 package org.australis.dataflow.head;
 
+import org.jspecify.annotations.Nullable;
+import org.australis.engine.ScanPartitioner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -21,8 +23,9 @@ final class HeadProgram {
      * @param grid it emits rows only just before these times
      * @param stagePort the port at which the stage reads it, or -1 if another stage does
      * @param lookback how far back its table rows can affect the output, or {@code Timestamps.END}
+     * @param partitioner selects its input, or is null if it reads all rows and its output is partitioned
      */
-    record Scan(int index, FragmentProgram program, TimeGrid grid, int stagePort, long lookback) {}
+    record Scan(int index, FragmentProgram program, TimeGrid grid, int stagePort, long lookback, @Nullable ScanPartitioner partitioner) {}
 
     private final FragmentProgram stage;
     private final int partition;
@@ -50,9 +53,18 @@ final class HeadProgram {
                     query.compile(input, stage.identity()),
                     OutputGrid.findScanGrid(plan, plan.scans().get(index)),
                     graph.findPort(fragment.stage(), input),
-                    Timestamps.add(stage.lookback(), plan.scans().get(index).lookback())));
+                    Timestamps.add(stage.lookback(), plan.scans().get(index).lookback()),
+                    graph.findPort(fragment.stage(), input) < 0 ? null : createPartitioner(query, fragment, index)));
         }
         return new HeadProgram(stage, fragment.partition(), scans, true);
+    }
+
+    /** A tree needs the scan's output for all partitions. It computes that again from the buffered rows, so they must cover the scan's state. */
+    private static @Nullable ScanPartitioner createPartitioner(DeployedQuery query, PlanFragment fragment, int scanIndex) {
+        QueryPlan.Scan scan = query.getScan(scanIndex);
+        return scan.lookback() > LaneSet.HORIZON / 2
+                ? null
+                : ScanPartitioner.tryCreate(scan, query.getStage(fragment.stage()).partitionCount(), fragment.partition());
     }
 
     /** Returns a program that runs all scans, and emits their output for the stages of {@code graph}. */
@@ -62,7 +74,7 @@ final class HeadProgram {
                 partition,
                 scans.stream()
                         .map(scan -> new Scan(
-                                scan.index(), scan.program(), scan.grid(), -1, graph.computeLookback(scan.index())))
+                                scan.index(), scan.program(), scan.grid(), -1, graph.computeLookback(scan.index()), null))
                         .toList(),
                 false);
     }

@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.engine.ScanPartitioner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -107,9 +108,10 @@ final class LaneOperators {
                         .toList());
     }
 
-    /** Returns whether the stage reads the scan of {@code port}. The scans of other stages have no state here. */
+    /** Returns whether the scan of {@code port} has read all rows. Those of other stages read none, and some only those of one partition. */
     boolean runsScan(int port) {
-        return program.getScans().get(port).stagePort() >= 0;
+        HeadProgram.Scan scan = program.getScans().get(port);
+        return scan.stagePort() >= 0 && scan.partitioner() == null;
     }
 
     HeadProgram getProgram() {
@@ -192,7 +194,8 @@ final class LaneOperators {
     void acceptRows(int port, List<Batch> batches) {
         for (Batch rows : batches) {
             if (port < scans.size()) {
-                scans.get(port).addInput(0, rows);
+                ScanPartitioner partitioner = program.getScans().get(port).partitioner();
+                scans.get(port).addInput(0, partitioner == null ? rows : partitioner.selectRows(rows));
             } else {
                 stage.addInput(port - scans.size(), rows);
             }
@@ -217,7 +220,13 @@ final class LaneOperators {
                 if (chunk == null) {
                     return null;
                 }
-                addScanRows(port, isWarmingUp ? chunk.rows().slice(stage.getCursor(), limit) : chunk.rows());
+                Batch rows = isWarmingUp ? chunk.rows().slice(stage.getCursor(), limit) : chunk.rows();
+                HeadProgram.Scan source = program.getScans().get(port);
+                if (source.partitioner() == null) {
+                    addScanRows(port, rows);
+                } else {
+                    stage.addInput(source.stagePort(), rows);
+                }
             }
             stageLimit = Math.min(stageLimit, scan.getCursor());
         }

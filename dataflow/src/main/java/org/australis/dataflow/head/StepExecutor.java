@@ -1,5 +1,6 @@
 package org.australis.dataflow.head;
 
+import org.australis.dataflow.step.QueryLoad;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -45,9 +46,11 @@ final class StepExecutor {
     private static final class Request {
         final LaneStep step;
         final StepPriority priority;
+        final long requestNanos;
         long waitingBytes;
 
-        Request(LaneStep step, StepPriority priority) {
+        Request(LaneStep step, StepPriority priority, long requestNanos) {
+            this.requestNanos = requestNanos;
             this.step = step;
             this.priority = priority;
         }
@@ -105,7 +108,7 @@ final class StepExecutor {
         if (previous != null && !previous.priority.isBacklog()) {
             return;
         }
-        Request request = new Request(step, listener.findPriority(step.getLane()));
+        Request request = new Request(step, findPriority(step), clock.monotonicNanos());
         if (previous == null || !request.priority.isBacklog()) {
             putRequest(request);
             requestTurn(request);
@@ -115,6 +118,17 @@ final class StepExecutor {
     /** Makes the running steps end soon. Their operators are then unusable. */
     void cancelSteps() {
         workerRuns.values().forEach(run -> run.operators().cancel());
+    }
+
+    private StepPriority findPriority(LaneStep step) {
+        StepPriority priority = listener.findPriority(step.getLane());
+        return priority.isBacklog()
+                ? priority
+                : new StepPriority(false, resources.shares().computeOrder(getQueryLoad(step), priority.order()));
+    }
+
+    private static QueryLoad getQueryLoad(LaneStep step) {
+        return step.getState().getProgram().getStage().costMeter().getQueryLoad();
     }
 
     private void putRequest(Request request) {
@@ -172,7 +186,7 @@ final class StepExecutor {
             runOnLoop(request);
         } else if (backlogSlot != null) {
             runOnWorker(request, backlogSlot::runOnWorker, false);
-        } else if (resources.liveSlots().canQueueStep(estimatedNanos)) {
+        } else if (resources.liveSlots().canQueueStep(estimatedNanos) && !resources.shares().isAboveShare(getQueryLoad(step))) {
             queueStep(request, estimatedNanos);
         } else {
             requestWorker(request, false);
@@ -204,7 +218,8 @@ final class StepExecutor {
                 !request.step.isStarted(),
                 slot -> {
                     if (checkRequest(request, slot)) {
-                        runOnWorker(request, slot::runOnWorker, allowsLargeOutput);
+                        boolean hasLowPriority = resources.shares().isAboveShare(getQueryLoad(request.step));
+                        runOnWorker(request, work -> slot.runOnWorker(hasLowPriority, work), allowsLargeOutput);
                     }
                 });
     }
@@ -274,6 +289,8 @@ final class StepExecutor {
             resources.memory().recordGrowth(step.getState().getStateBytes() - previousStateBytes);
             if (request.priority.isBacklog()) {
                 admission.recordProgress(step.getState());
+            } else {
+                resources.shares().recordStep(getQueryLoad(step), request.requestNanos, result.durationNanos());
             }
             listener.onChunk(step, chunk);
         }

@@ -5,9 +5,18 @@ import org.australis.protocol.admin.ClusterStatus;
 
 /** Sums the work of one replica's lanes since it started. Only the event loop may call it. */
 public final class CostMeter {
+    private final QueryLoad queryLoad;
     private long inputRowCount;
     private long computeNanos;
     private long latencyNanos = -1;
+
+    public CostMeter(QueryLoad queryLoad) {
+        this.queryLoad = queryLoad;
+    }
+
+    public QueryLoad getQueryLoad() {
+        return queryLoad;
+    }
 
     public void recordChunk(int rowCount, long durationNanos) {
         inputRowCount += rowCount;
@@ -25,7 +34,12 @@ public final class CostMeter {
         return inputRowCount;
     }
 
-    public ClusterStatus.Cost getCost() {
-        return new ClusterStatus.Cost(inputRowCount, computeNanos, latencyNanos < 0 ? null : latencyNanos);
+    public ClusterStatus.Cost getCost(CpuShares shares) {
+        return new ClusterStatus.Cost(
+                inputRowCount,
+                computeNanos,
+                latencyNanos < 0 ? null : latencyNanos,
+                Math.rint(1000 * shares.computeCores(queryLoad)) / 1000,
+                shares.isAboveShare(queryLoad));
     }
 }

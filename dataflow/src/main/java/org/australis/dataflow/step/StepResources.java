@@ -1,5 +1,6 @@
 package org.australis.dataflow.step;
 
+import org.australis.core.io.Clock;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Environment;
 import org.australis.core.io.HeapBudget;
@@ -11,21 +12,23 @@ public record StepResources(
         WorkerSlots backgroundSlots,
         WorkerSlots largeOutputSlots,
         WorkMeter meter,
-        LaneMemory memory) {
+        LaneMemory memory,
+        CpuShares shares) {
     /** A step holds its input, a chunk of output and that chunk's encoding. */
     private static final long HEAP_BYTES_PER_SLOT = 64 << 20;
 
     public StepResources(Environment environment) {
-        this(environment.scheduler(), environment.capacities(), environment.heap());
+        this(environment.scheduler(), environment.capacities(), environment.heap(), environment.clock());
     }
 
-    private StepResources(Scheduler scheduler, Capacities capacities, HeapBudget heap) {
+    private StepResources(Scheduler scheduler, Capacities capacities, HeapBudget heap, Clock clock) {
         this(
                 new WorkerSlots(scheduler, heap, WorkerSlots.Kind.LIVE, countSlots(scheduler, capacities)),
                 new WorkerSlots(scheduler, heap, WorkerSlots.Kind.BACKGROUND, countSlots(scheduler, capacities)),
                 new WorkerSlots(scheduler, heap, WorkerSlots.Kind.LARGE_OUTPUT, 1),
                 new WorkMeter(),
-                new LaneMemory(heap));
+                new LaneMemory(heap),
+ new CpuShares(clock));
     }
 
     private static int countSlots(Scheduler scheduler, Capacities capacities) {

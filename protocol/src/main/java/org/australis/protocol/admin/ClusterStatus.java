@@ -175,9 +175,15 @@ public record ClusterStatus(
      * @param inputRowCount an estimate
      * @param computeNanos the elapsed time of its steps
      * @param latencyNanos the age of the oldest input of its last live output, when that was produced; null before any
+     * @param queryCores the threads that the live steps of its whole query have recently kept busy on its node
+     * @param deprioritized whether the node is saturated, and runs the query last because it uses more than its share
      */
     public record Cost(
-            long inputRowCount, long computeNanos, @Nullable Long latencyNanos) {}
+            long inputRowCount, long computeNanos, @Nullable Long latencyNanos, double queryCores, boolean deprioritized) {
+        public Cost(long inputRowCount, long computeNanos, @Nullable Long latencyNanos) {
+            this(inputRowCount, computeNanos, latencyNanos, 0, false);
+        }
+    }
 
     /**
      * One replica of a fragment.

@@ -1,5 +1,6 @@
 package org.australis.lab.skywatch.run;
 
+import org.australis.core.AustralisException.Code;
 import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;

@@ -1,0 +1,19 @@
+package org.australis.dataflow.step;
+
+import org.australis.core.time.Timestamps;
+/** The mean number of threads that were recently busy with some work. Older work has exponentially less weight. */
+final class DecayingRate {
+    private static final double TIME_CONSTANT_NANOS = 2.0 * Timestamps.SECOND;
+
+    private double rate;
+    private long updateNanos;
+
+    void addWork(long durationNanos, long nowNanos) {
+        rate = computeRate(nowNanos) + durationNanos / TIME_CONSTANT_NANOS;
+        updateNanos = nowNanos;
+    }
+
+    double computeRate(long nowNanos) {
+        return rate == 0 ? 0 : rate * Math.exp((updateNanos - nowNanos) / TIME_CONSTANT_NANOS);
+    }
+}
