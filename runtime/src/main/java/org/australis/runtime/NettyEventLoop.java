@@ -2,6 +2,8 @@ package org.australis.runtime;
 
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -248,6 +250,14 @@ final class NettyEventLoop implements Scheduler {
     @Override
     public int getCoreCount() {
         return Runtime.getRuntime().availableProcessors();
+    }
+
+    @Override
+    public long getCompilationNanos() {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        return compiler == null || !compiler.isCompilationTimeMonitoringSupported()
+                ? NO_COMPILER
+                : compiler.getTotalCompilationTime() * Timestamps.MILLISECOND;
     }
 
     @Override
