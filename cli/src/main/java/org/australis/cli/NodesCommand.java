@@ -70,6 +70,22 @@ final class NodesCommand {
         printProgress(name + " is drained.");
     }
 
+    @Command(name = "regroup", description = "Move the queries of one stage to the nodes that they would get now, as after adding nodes.")
+    void regroupQueries(
+            @Mixin ClientOptions cluster,
+            @Option(
+                            names = "--wait",
+                            paramLabel = "DURATION",
+                            defaultValue = "1h",
+                            converter = Converters.DurationConverter.class,
+                            description = "Exit with 1 after this long; the moves in progress continue. Default: 1h.")
+                    Duration timeout) {
+        try (AustralisClient client = cluster.connect("client")) {
+            new NodeOperations(client, timeout, this::printProgress).regroupQueries();
+        }
+        printProgress("The queries are regrouped.");
+    }
+
     @Command(name = "undrain", description = "Let a draining or drained node hold replicas again.")
     void undrainNode(@Mixin ClientOptions cluster, @Parameters(paramLabel = "NODE") String name) {
         try (AustralisClient client = cluster.connect("client")) {

@@ -129,6 +129,11 @@ public final class AustralisClient implements AutoCloseable {
         return loop.call(admin::listNodes).nodes();
     }
 
+    /** Starts further moves towards the placement that new queries would get. Returns the queries for which it must be repeated. */
+    public List<String> regroupQueries() {
+        return loop.call(admin::regroupQueries).pendingQueries();
+    }
+
     /** Drains, reactivates or removes a node. The replicas of a draining node move in the background. */
     public void setNodeState(String node, NodeMethods.NodeState state) {
         loop.call(() -> admin.setNodeState(node, state));

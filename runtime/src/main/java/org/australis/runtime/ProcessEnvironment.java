@@ -128,7 +128,7 @@ public final class ProcessEnvironment implements AutoCloseable {
         return new ProcessEnvironment(config, identity, directory.path(), BootMemory.NONE, directory::close);
     }
 
-    /** Makes later connections to known nodes use the hosts and ports of {@code config}. Call it on the loop. */
+    /** Makes later connections use the nodes of {@code config}; see {@link ClusterConfig#adoptNodes}. Call it on the loop. */
     public void updateAddresses(ClusterConfig config) {
         transport.updateAddresses(config);
     }

@@ -42,10 +42,8 @@ final class TcpTransport implements Transport {
     private final HostResolver resolver;
     private final Set<String> unknownNodes = new HashSet<>();
     private final NettyEventLoop loop;
-    private final ClusterConfig config;
+    private ClusterConfig config;
     private final Identity identity;
-    /** A later configuration, of which only the hosts and ports are used. */
-    private ClusterConfig addresses;
 
     /** The local node or client. {@code tls} is null in a cluster without TLS. */
     record Identity(
@@ -62,11 +60,10 @@ final class TcpTransport implements Transport {
         this.loop = loop;
         this.config = config;
         this.identity = identity;
-        addresses = config;
     }
 
     void updateAddresses(ClusterConfig newConfig) {
-        addresses = newConfig;
+        config = config.adoptNodes(newConfig);
     }
 
     @Override
@@ -78,13 +75,13 @@ final class TcpTransport implements Transport {
             // The catalog can name a node that was added after this process read its configuration.
             if (unknownNodes.add(nodeName)) {
                 LOGGER.warn(
-                        "cluster.yaml has no node {}, so it is reachable only through a relay; update the file and restart",
+                        "cluster.yaml has no node {}, so it is reachable only through a relay; update the file, and restart a client",
                         nodeName);
             }
             connection.reportFailure(new UnknownHostException("cluster.yaml has no node " + nodeName));
             return connection;
         }
-        ClusterConfig.Node node = (addresses.hasNode(nodeName) ? addresses : config).getNode(nodeName);
+        ClusterConfig.Node node = config.getNode(nodeName);
         CompletableFuture<List<InetAddress>> lookup = resolver.resolveHost(node.host());
         Runnable continuation = () -> {
             if (lookup.isCompletedExceptionally()) {

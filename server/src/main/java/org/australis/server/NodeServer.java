@@ -54,6 +54,7 @@ public final class NodeServer implements AutoCloseable {
         endpoint = process.compute(() ->
                         Endpoints.createNode(nodeName, config, process.getEnvironment(), nodeToken, adminTokenHash))
                 .join();
+        new ConfigReloader(directory, process, endpoint).start();
         ClusterNode clusterNode =
                 process.compute(() -> startClusterNode(process, endpoint)).join();
         RestoreTokenWriter.writeWhenIssued(clusterNode.awaitRestoreToken(), directory.getRestoreTokenFile(nodeName));
@@ -86,7 +87,6 @@ public final class NodeServer implements AutoCloseable {
         ProcessEnvironment process =
                 ProcessEnvironment.startNode(config, nodeName, directory.getDataDirectory(nodeName), tls);
         try {
-            new AddressReloader(directory, process).start();
             return new NodeServer(config, nodeName, directory, tls, process);
         } catch (RuntimeException exception) {
             process.close();

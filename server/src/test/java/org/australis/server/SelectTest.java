@@ -78,7 +78,8 @@ class SelectTest extends SelectFixture {
                 .allSatisfy(row -> {
                     // A tentative lane may have read a row too.
                     assertThat(Long.parseLong(row.get(4))).isBetween(3L, 6L);
-                    assertThat(row.getLast()).matches("\\d+");
+                    assertThat(row.get(7)).matches("\\d+");
+                    assertThat(row.getLast()).isEqualTo("normal");
                 });
     }
 

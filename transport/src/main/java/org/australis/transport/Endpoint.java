@@ -14,11 +14,15 @@ import org.australis.transport.session.Messenger;
 public record Endpoint(
         String name,
         String region,
-        ClusterConfig config,
         Environment environment,
         Messenger messenger,
         Rpc rpc,
         Authenticator authenticator) {
+    /** A running node adopts further nodes, so do not keep the result. */
+    public ClusterConfig config() {
+        return messenger.getConfig();
+    }
+
     public Scheduler scheduler() {
         return environment.scheduler();
     }

@@ -70,6 +70,6 @@ public final class Endpoints {
         if (listen) {
             messenger.acceptConnections();
         }
-        return new Endpoint(name, region, config, environment, messenger, rpc, credentials.authenticator());
+        return new Endpoint(name, region, environment, messenger, rpc, credentials.authenticator());
     }
 }

@@ -1,5 +1,6 @@
 package org.australis.catalog.operations;
 
+import org.australis.catalog.placement.RegroupPlanner;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,6 @@ public final class NodeService {
     private static final long REPORT_INTERVAL_NANOS = 500 * Timestamps.MILLISECOND;
 
     private final Endpoint endpoint;
-    private final ClusterConfig config;
     private final ReplicatedCatalog catalog;
     private final @Nullable CatalogVoter voter;
     private final Supplier<CompletableFuture<ReplicaReport>> reportSupplier;
@@ -54,7 +54,6 @@ public final class NodeService {
             @Nullable CatalogVoter voter,
             Supplier<CompletableFuture<ReplicaReport>> reportSupplier) {
         this.endpoint = endpoint;
-        this.config = endpoint.config();
         this.catalog = catalog;
         this.voter = voter;
         this.reportSupplier = reportSupplier;
@@ -69,13 +68,32 @@ public final class NodeService {
         rpc.register(NodeMethods.CHECK_STOP, request -> checkStop(new TreeSet<>(request.nodes())));
         rpc.registerWithCaller(NodeMethods.SET_STATE, this::handleStateRequest);
         rpc.register(NodeMethods.LIST_NODES, _ -> synchronizeCatalog().thenApply(this::listNodes));
+        rpc.registerWithCaller(NodeMethods.REGROUP_QUERIES, (caller, _) -> regroupQueries(caller));
         rpc.register(NodeMethods.FORCE_VOTE, this::forceVote);
     }
 
+    /** If another change comes first, this call starts no move, and the next one does. */
+    private CompletableFuture<NodeMethods.RegroupResponse> regroupQueries(Caller caller) {
+        ClusterConfig config = endpoint.config();
+        return new NodeProbe(endpoint)
+                .findFailedNodes(config.nodes().stream().map(ClusterConfig.Node::name).toList())
+                .thenCompose(failedNodes -> synchronizeCatalog().thenCompose(snapshot -> {
+                    endpoint.authenticator().requireValidToken(caller.principal().tokenHash());
+                    return endpoint.scheduler().offload(() -> new RegroupPlanner(config, snapshot, failedNodes));
+                }))
+                .thenCompose(planner -> {
+                    Transaction transaction = planner.createTransaction();
+                    return (transaction == null
+                                    ? CompletableFuture.completedFuture(true)
+                                    : caller.check().requireWaiting().thenCompose(_ -> catalog.commitTransaction(transaction)))
+                            .thenApply(_ -> new NodeMethods.RegroupResponse(planner.listPendingQueries()));
+                });
+    }
+
     private CompletableFuture<NodeMethods.VoterResponse> forceVote(NodeMethods.VoterRequest request) {
-        if (!config.catalogVoters().contains(request.node())) {
+        if (!endpoint.config().catalogVoters().contains(request.node())) {
             throw AustralisException.invalid(
-                    "node '" + request.node() + "' is not one of the catalog voters " + config.catalogVoters());
+                    "node '" + request.node() + "' is not one of the catalog voters " + endpoint.config().catalogVoters());
         }
         if (voter == null || !request.node().equals(endpoint.name())) {
             return endpoint.rpc().call(request.node(), NodeMethods.FORCE_VOTE, request, NodeProbe.TIMEOUT_NANOS);
@@ -97,16 +115,16 @@ public final class NodeService {
     }
 
     private CompletableFuture<NodeMethods.StopCheck> checkStop(Set<String> nodes) {
-        nodes.forEach(config::getNode);
+        nodes.forEach(endpoint.config()::getNode);
         return synchronizeCatalog().thenCompose(snapshot -> {
-            Set<String> affectedNodes = StopChecker.listAffectedNodes(config, snapshot, nodes);
+            Set<String> affectedNodes = StopChecker.listAffectedNodes(endpoint.config(), snapshot, nodes);
             return fetchReports(affectedNodes).thenCompose(earlierReports -> {
                 CompletableFuture<Set<String>> delay = new CompletableFuture<>();
                 endpoint.scheduler().schedule(REPORT_INTERVAL_NANOS, () -> delay.complete(affectedNodes));
                 return delay.thenCompose(this::fetchReports)
                         .thenApply(laterReports ->
                                 new NodeMethods.StopCheck(new StopChecker(nodes, earlierReports, laterReports)
-                                        .listReasons(config, catalog.getReceivedState())));
+                                        .listReasons(endpoint.config(), catalog.getReceivedState())));
             });
         });
     }
@@ -188,13 +206,13 @@ public final class NodeService {
             return "still holds " + node.replicas().size() + " replicas, such as "
                     + node.replicas().getFirst() + "; drain it first";
         }
-        return node.state() == NodeState.ACTIVE && config.hasNode(node.name())
+        return node.state() == NodeState.ACTIVE && endpoint.config().hasNode(node.name())
                 ? findCapacityRefusal(snapshot, node)
                 : null;
     }
 
     private @Nullable String findCapacityRefusal(CatalogSnapshot snapshot, NodeDescription node) {
-        ClusterConfig active = NodeEntry.retainActiveNodes(snapshot, config);
+        ClusterConfig active = NodeEntry.retainActiveNodes(snapshot, endpoint.config());
         int requiredCount = PlacedFragment.listFragments(snapshot).stream()
                 .mapToInt(fragment -> fragment.listReplicas().size())
                 .reduce(2, Math::max);
@@ -218,7 +236,7 @@ public final class NodeService {
     /** Returns the configured nodes, and then those that only the catalog uses, as after a restore. */
     private List<String> listNodeNames(CatalogSnapshot snapshot) {
         Set<String> names = new LinkedHashSet<>();
-        config.nodes().forEach(node -> names.add(node.name()));
+        endpoint.config().nodes().forEach(node -> names.add(node.name()));
         snapshot.list(PartitionEntry.KIND).forEach(partition -> names.addAll(partition.listHolders()));
         PlacedFragment.listFragments(snapshot).forEach(fragment -> names.addAll(fragment.listReplicas()));
         snapshot.list(NodeEntry.KIND).stream()
@@ -242,9 +260,9 @@ public final class NodeService {
                 .map(PlacedFragment::formatName);
         return new NodeDescription(
                 node,
-                config.findRegion(node),
+                endpoint.config().findRegion(node),
                 NodeEntry.findState(snapshot, node),
-                config.catalogVoters().contains(node),
+                endpoint.config().catalogVoters().contains(node),
                 Stream.concat(partitions, fragments).toList());
     }
 }

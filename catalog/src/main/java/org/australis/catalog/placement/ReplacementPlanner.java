@@ -129,6 +129,16 @@ final class ReplacementPlanner {
                 && startReplacement(query, replica.stage(), replica.partition(), oldNode, List.of(newNode), true);
     }
 
+    /** Begins to move a replica of a query with one fragment, and makes the region of {@code newNode} its home. */
+    void startPermanentMove(QueryEntry query, String oldNode, String newNode) {
+        if (startReplacement(query, 0, 0, oldNode, List.of(newNode), true)) {
+            DisplacementEntry home = new DisplacementEntry(query.name(), query.id(), 0, 0, oldNode, config.findRegion(newNode));
+            if (!home.homeRegion().equals(config.findRegion(oldNode)) || snapshot.find(DisplacementEntry.KIND, home.toName()) != null) {
+                transaction.put(DisplacementEntry.KIND, home.toName(), home);
+            }
+        }
+    }
+
     /** Finishes a replacement or abandons it, if it is time to, given the fragments' statuses now and one round ago. */
     void advanceReplacement(
             ReplacementEntry entry, List<FragmentStatus> statuses, List<FragmentStatus> previousStatuses) {

@@ -55,9 +55,7 @@ public final class ReplicaReplacer {
     }
 
     public void start() {
-        if (endpoint.config().nodes().size() > 1) {
-            scheduleRound();
-        }
+        scheduleRound();
     }
 
     private void scheduleRound() {
@@ -71,6 +69,9 @@ public final class ReplicaReplacer {
     }
 
     private CompletableFuture<Boolean> runRound() {
+        if (endpoint.config().nodes().size() == 1) {
+            return CompletableFuture.completedFuture(false);
+        }
         return probe.isRegionMonitor().thenCompose(monitoring -> {
             if (!monitoring) {
                 nodeTimer.resetAll();

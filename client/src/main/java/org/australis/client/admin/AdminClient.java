@@ -116,6 +116,10 @@ public final class AdminClient {
         return callIdempotent(NodeMethods.CHECK_STOP, new NodeMethods.StopRequest(nodes));
     }
 
+    public CompletableFuture<NodeMethods.RegroupResponse> regroupQueries() {
+        return callIdempotent(NodeMethods.REGROUP_QUERIES, new AdminMethods.Ping());
+    }
+
     public CompletableFuture<NodeMethods.NodeList> listNodes() {
         return callIdempotent(NodeMethods.LIST_NODES, new AdminMethods.Ping());
     }

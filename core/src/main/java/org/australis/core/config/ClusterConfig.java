@@ -1,5 +1,6 @@
 package org.australis.core.config;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -53,6 +54,23 @@ public record ClusterConfig(List<Node> nodes, List<String> catalogVoters, Map<St
     /** Returns this configuration with {@code mapper} applied to each node. */
     public ClusterConfig mapNodes(UnaryOperator<Node> mapper) {
         return new ClusterConfig(nodes.stream().map(mapper).toList(), catalogVoters, socksPorts);
+    }
+
+    /**
+     * Returns what a running process can adopt of {@code later}: the nodes of the regions that it knows, with their addresses,
+     * capacities and roles. No node leaves or changes its region, and the voters and the use of TLS stay.
+     */
+    public ClusterConfig adoptNodes(ClusterConfig later) {
+        if (later.usesTls() != usesTls()) {
+            return this;
+        }
+        List<String> regions = listRegions();
+        Map<String, Node> nodesByName = new LinkedHashMap<>();
+        later.nodes.stream()
+                .filter(node -> hasNode(node.name()) ? findRegion(node.name()).equals(node.region()) : regions.contains(node.region()))
+                .forEach(node -> nodesByName.put(node.name(), node));
+        nodes.forEach(node -> nodesByName.putIfAbsent(node.name(), node));
+        return new ClusterConfig(List.copyOf(nodesByName.values()), catalogVoters, socksPorts);
     }
 
     public Node getNode(String name) {

@@ -19,6 +19,9 @@ import org.australis.protocol.admin.NodeMethods;
 public final class NodeOperations {
     private static final long POLL_PERIOD_NANOS = 200 * Timestamps.MILLISECOND;
 
+    /** Each call places all queries, and a move takes at least 10 s. */
+    private static final long REGROUP_PERIOD_NANOS = 5 * Timestamps.SECOND;
+
     private final AustralisClient client;
     private final Duration timeout;
     private final Consumer<String> progressListener;
@@ -42,6 +45,11 @@ public final class NodeOperations {
                         .flatMap(node -> node.replicas().stream())
                         .toList(),
                 name + " is still draining");
+    }
+
+    /** Returns when each query is where it would be placed now. After a timeout, only the moves in progress continue. */
+    public void regroupQueries() {
+        waitUntilEmpty(client::regroupQueries, "queries are still moving", REGROUP_PERIOD_NANOS);
     }
 
     /** Restarts each node when it is safe to stop and the previous one is ready. An empty list stands for all nodes. */
@@ -81,6 +89,10 @@ public final class NodeOperations {
     }
 
     private void waitUntilEmpty(Supplier<List<String>> pendingSupplier, String description) {
+        waitUntilEmpty(pendingSupplier, description, POLL_PERIOD_NANOS);
+    }
+
+    private void waitUntilEmpty(Supplier<List<String>> pendingSupplier, String description, long periodNanos) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         String lastProgress = "";
         for (List<String> pending = pendingSupplier.get(); !pending.isEmpty(); pending = pendingSupplier.get()) {
@@ -94,7 +106,7 @@ public final class NodeOperations {
                 progressListener.accept(progress);
                 lastProgress = progress;
             }
-            LockSupport.parkNanos(POLL_PERIOD_NANOS);
+            LockSupport.parkNanos(periodNanos);
         }
     }
 }

@@ -15,6 +15,10 @@ public final class NodeMethods {
     public static final RpcMethod<StateRequest, NodeDescription> SET_STATE =
             new RpcMethod<>("set_node_state", StateRequest.class, NodeDescription.class, Permission.ADMIN);
 
+    /** Starts further moves towards the placement that the queries would get if they were created now. Idempotent. */
+    public static final RpcMethod<AdminMethods.Ping, RegroupResponse> REGROUP_QUERIES =
+            new RpcMethod<>("regroup_queries", AdminMethods.Ping.class, RegroupResponse.class, Permission.ADMIN);
+
     /** Makes a catalog voter vote although it cannot verify that its disk is current. Idempotent. */
     public static final RpcMethod<VoterRequest, VoterResponse> FORCE_VOTE =
             new RpcMethod<>("force_vote", VoterRequest.class, VoterResponse.class, Permission.ADMIN);
@@ -32,6 +36,9 @@ public final class NodeMethods {
 
     /** {@code wasHeld} is false if the call has changed nothing. */
     public record ReleaseResponse(boolean wasHeld) {}
+
+    /** {@code pendingQueries} have a replica that is moving, or has yet to. */
+    public record RegroupResponse(List<String> pendingQueries) {}
 
     /** Whether a node may hold replicas. */
     public enum NodeState {

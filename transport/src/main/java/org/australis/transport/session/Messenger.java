@@ -1,5 +1,6 @@
 package org.australis.transport.session;
 
+import org.australis.core.config.ClusterConfig;
 import java.util.function.Function;
 
 /** Opens and accepts sessions. */
@@ -28,4 +29,10 @@ public interface Messenger {
     long getObserverNanos();
 
     LinkStatistics getStatistics();
+
+    /** Any thread may call it. */
+    ClusterConfig getConfig();
+
+    /** See {@link ClusterConfig#adoptNodes}. */
+    void adoptNodes(ClusterConfig later);
 }

@@ -19,7 +19,6 @@ final class RelayPool {
     private static final int MAX_REGION_COUNT = 3;
 
     private final SessionMessenger messenger;
-    private final ClusterConfig config;
     private final String localRegion;
     private final Map<String, Relay> relaysByRegion = new LinkedHashMap<>();
     private boolean hasPermit;
@@ -39,14 +38,14 @@ final class RelayPool {
         }
     }
 
-    RelayPool(SessionMessenger messenger, ClusterConfig config, String localRegion) {
+    RelayPool(SessionMessenger messenger, String localRegion) {
         this.messenger = messenger;
-        this.config = config;
         this.localRegion = localRegion;
     }
 
     /** Lists third regions that are spread evenly over the cluster, or none for a target in the local region. */
     List<String> listRegions(String targetName) {
+        ClusterConfig config = messenger.getConfig();
         // A node may have been added after this process read its configuration.
         String targetRegion =
                 config.hasNode(targetName) ? config.getNode(targetName).region() : localRegion;
@@ -99,7 +98,7 @@ final class RelayPool {
 
     /** Prefers a node that a LIVE link leads to anyway, which then costs no heartbeat. */
     private Relay connectRelay(String region, String failedName, long now) {
-        List<String> nodeNames = new ArrayList<>(config.listNodeNames(region));
+        List<String> nodeNames = new ArrayList<>(messenger.getConfig().listNodeNames(region));
         Collections.shuffle(nodeNames, messenger.getRandom());
         String relayName = Collections.min(
                 nodeNames,

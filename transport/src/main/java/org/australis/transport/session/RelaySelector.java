@@ -54,12 +54,12 @@ final class RelaySelector {
         this.cutOff = cutOff;
         this.random = random;
         this.minProbeIntervalNanos = minProbeIntervalNanos;
-        for (ClusterConfig.Node node : config.nodes()) {
-            regionsByNode.put(node.name(), node.region());
-            nodesByRegion
-                    .computeIfAbsent(node.region(), key -> new ArrayList<>())
-                    .add(node.name());
-        }
+        config.nodes().forEach(this::addNode);
+    }
+
+    void addNode(ClusterConfig.Node node) {
+        regionsByNode.put(node.name(), node.region());
+        nodesByRegion.computeIfAbsent(node.region(), _ -> new ArrayList<>()).add(node.name());
     }
 
     /** Returns the relay that last reached the target's region, or null. */

@@ -44,8 +44,8 @@ public final class SessionMessenger implements Messenger {
 
     private final String name;
     private final String region;
-    private final ClusterConfig config;
-    private final Set<String> nodeNames;
+    private volatile ClusterConfig config;
+    private final Set<String> nodeNames = new HashSet<>();
     private final RelaySelector relaySelector;
     private final RelayPool relayPool;
     private final RelayRequester relayRequester = new RelayRequester(this);
@@ -86,7 +86,7 @@ public final class SessionMessenger implements Messenger {
         this.authenticator = authenticator;
         this.failureListener = failureListener;
         this.config = config;
-        nodeNames = config.nodes().stream().map(ClusterConfig.Node::name).collect(Collectors.toSet());
+        config.nodes().forEach(node -> nodeNames.add(node.name()));
         timeouts = new LinkTimeouts(environment.timeouts());
         observerClock = new ObserverClock(environment.clock(), environment.scheduler());
         relaySelector = new RelaySelector(
@@ -97,7 +97,7 @@ public final class SessionMessenger implements Messenger {
                 this::isCutOff,
                 environment.random(),
                 timeouts.getRetryIntervalNanos(true));
-        relayPool = new RelayPool(this, config, region);
+        relayPool = new RelayPool(this, region);
     }
 
     /** Starts accepting connections from other processes, and relaying theirs. */
@@ -106,7 +106,7 @@ public final class SessionMessenger implements Messenger {
         authenticator.addRevocationListener(this::closeRevokedLinks);
         authenticator.addOriginListener(this::closeLinks);
         environment.transport().listen(this::acceptConnection);
-        listen(Service.RELAY, session -> new TunnelForwarder(name, environment.transport(), config));
+        listen(Service.RELAY, session -> new TunnelForwarder(name, environment.transport(), getConfig()));
     }
 
     @Override
@@ -136,6 +136,18 @@ public final class SessionMessenger implements Messenger {
     @Override
     public long getObserverNanos() {
         return observerClock.getNanos();
+    }
+
+    @Override
+    public ClusterConfig getConfig() {
+        return config;
+    }
+
+    @Override
+    public void adoptNodes(ClusterConfig later) {
+        ClusterConfig adopted = config.adoptNodes(later);
+        config = adopted;
+        adopted.nodes().stream().filter(node -> nodeNames.add(node.name())).forEach(relaySelector::addNode);
     }
 
     @Override

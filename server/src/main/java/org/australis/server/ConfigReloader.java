@@ -1,5 +1,6 @@
 package org.australis.server;
 
+import org.australis.transport.Endpoint;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
@@ -10,11 +11,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the other nodes' addresses from {@code cluster.yaml} periodically. While one voter of three is dead, neither of the others
+ * Reads the nodes from {@code cluster.yaml} periodically, so that a new one takes work without a restart of the others. While one voter of three is dead, neither of the others
  * can be restarted to learn its new host.
  */
-record AddressReloader(ClusterDirectory directory, ProcessEnvironment process) {
-    private static final Logger LOG = LoggerFactory.getLogger(AddressReloader.class);
+record ConfigReloader(ClusterDirectory directory, ProcessEnvironment process, Endpoint endpoint) {
+    private static final Logger LOG = LoggerFactory.getLogger(ConfigReloader.class);
     private static final long PERIOD_NANOS = 5 * Timestamps.SECOND;
 
     void start() {
@@ -29,7 +30,7 @@ record AddressReloader(ClusterDirectory directory, ProcessEnvironment process) {
                         scheduler.offload(() -> reloadIfModified(loadedModificationMillis)),
                         this::scheduleCheck,
                         error -> {
-                            LOG.warn("Keeping the known addresses of the nodes: {}", error.getMessage());
+                            LOG.warn("Keeping the known nodes: {}", error.getMessage());
                             scheduleCheck(loadedModificationMillis);
                         }));
     }
@@ -39,7 +40,10 @@ record AddressReloader(ClusterDirectory directory, ProcessEnvironment process) {
         long modificationMillis = directory.getConfigFile().toFile().lastModified();
         if (modificationMillis != loadedModificationMillis) {
             ClusterConfig config = directory.readConfig();
-            process.execute(() -> process.updateAddresses(config));
+            process.execute(() -> {
+                process.updateAddresses(config);
+                endpoint.messenger().adoptNodes(config);
+            });
         }
         return modificationMillis;
     }
