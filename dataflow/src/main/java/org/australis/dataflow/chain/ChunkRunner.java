@@ -99,7 +99,10 @@ final class ChunkRunner {
         CpuShares shares = context.resources().shares();
         QueryLoad load = program.costMeter().getQueryLoad();
         long order = shares.computeOrder(load, startNanos);
-        return slots.canQueueStep(estimatedNanos) && !shares.isAboveShare(load)
+        if (shares.checkAboveShare(load, estimatedNanos)) {
+            return context.resources().deprioritizedSlots().runInSlot(order, false, computation);
+        }
+        return slots.canQueueStep(estimatedNanos)
                 ? slots.queueStep(
                         estimatedNanos,
                         order,

@@ -180,13 +180,19 @@ final class StepExecutor {
                 getCost(request).estimateTypicalNanos(step.getRowCount(), step.getPosition(), step.getEnd());
         if (backlogSlot == null && !step.isStarted() && resources.liveSlots().isMemoryScarce()) {
             requestWorker(request, false);
+        } else if (backlogSlot == null && resources.shares().checkAboveShare(getQueryLoad(step), estimatedNanos)) {
+            resources.deprioritizedSlots().acquire(request.priority.order(), false, slot -> {
+                if (checkRequest(request, slot)) {
+                    runOnWorker(request, slot::runOnWorker, false);
+                }
+            });
         } else if (loopBudget.canRunStep(
                 getCost(request).estimateNanos(step.getRowCount(), step.getPosition(), step.getEnd()))) {
             releaseSlot(backlogSlot);
             runOnLoop(request);
         } else if (backlogSlot != null) {
             runOnWorker(request, backlogSlot::runOnWorker, false);
-        } else if (resources.liveSlots().canQueueStep(estimatedNanos) && !resources.shares().isAboveShare(getQueryLoad(step))) {
+        } else if (resources.liveSlots().canQueueStep(estimatedNanos)) {
             queueStep(request, estimatedNanos);
         } else {
             requestWorker(request, false);
@@ -218,8 +224,7 @@ final class StepExecutor {
                 !request.step.isStarted(),
                 slot -> {
                     if (checkRequest(request, slot)) {
-                        boolean hasLowPriority = resources.shares().isAboveShare(getQueryLoad(request.step));
-                        runOnWorker(request, work -> slot.runOnWorker(hasLowPriority, work), allowsLargeOutput);
+                        runOnWorker(request, slot::runOnWorker, allowsLargeOutput);
                     }
                 });
     }

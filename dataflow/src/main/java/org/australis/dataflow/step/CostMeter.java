@@ -40,6 +40,6 @@ public final class CostMeter {
                 computeNanos,
                 latencyNanos < 0 ? null : latencyNanos,
                 Math.rint(1000 * shares.computeCores(queryLoad)) / 1000,
-                shares.isAboveShare(queryLoad));
+                shares.isDeprioritized(queryLoad));
     }
 }

@@ -24,6 +24,9 @@ public final class CpuShares {
     /** A query is above its share beyond this multiple of the mean use, so that equal queries are not. */
     private static final double SHARE_TOLERANCE = 1.25;
 
+    /** A shorter step takes less time than handing it to a thread of its own. */
+    private static final long MIN_DEPRIORITIZED_NANOS = 2 * Timestamps.MILLISECOND;
+
     /** A query counts for the mean if it has had a step in the last whole period. */
     private static final long PERIOD_NANOS = 2 * Timestamps.SECOND;
 
@@ -67,10 +70,21 @@ public final class CpuShares {
         return Timestamps.add(Math.max(deadlineNanos, Timestamps.add(clock.monotonicNanos(), load.getMaxDelayNanos())), penaltyNanos);
     }
 
-    /** Returns whether the node is saturated, and the query uses more than the mean. Its steps then run on threads of low priority. */
-    public boolean isAboveShare(QueryLoad load) {
-        return isSaturated()
-                && computeCores(load) * Math.max(queryCount, previousQueryCount) > SHARE_TOLERANCE * totalCores.computeRate(clock.monotonicNanos());
+    /**
+     * Returns whether the node is saturated, and a step of {@code estimatedNanos} would take the query's use beyond the mean. Such a step
+     * runs on a thread of low priority. The estimate matters because the use of a query decays while its long steps wait.
+     */
+    public boolean checkAboveShare(QueryLoad load, long estimatedNanos) {
+        load.isAboveShare = isSaturated()
+                && estimatedNanos >= MIN_DEPRIORITIZED_NANOS
+                && (computeCores(load) + DecayingRate.computeIncrease(estimatedNanos)) * Math.max(queryCount, previousQueryCount)
+                        > SHARE_TOLERANCE * totalCores.computeRate(clock.monotonicNanos());
+        return load.isAboveShare;
+    }
+
+    /** Returns the last result of {@link #checkAboveShare}, while the node is saturated. */
+    boolean isDeprioritized(QueryLoad load) {
+        return load.isAboveShare && isSaturated();
     }
 
     public double computeCores(QueryLoad load) {

@@ -8,8 +8,12 @@ final class DecayingRate {
     private double rate;
     private long updateNanos;
 
+    static double computeIncrease(long durationNanos) {
+        return durationNanos / TIME_CONSTANT_NANOS;
+    }
+
     void addWork(long durationNanos, long nowNanos) {
-        rate = computeRate(nowNanos) + durationNanos / TIME_CONSTANT_NANOS;
+        rate = computeRate(nowNanos) + computeIncrease(durationNanos);
         updateNanos = nowNanos;
     }
 

@@ -8,6 +8,8 @@ public final class QueryLoad {
     /** The last period of {@link CpuShares} in which the query had a step. */
     long lastPeriod = Long.MIN_VALUE;
 
+    boolean isAboveShare;
+
     public QueryLoad(long maxDelayNanos) {
         this.maxDelayNanos = maxDelayNanos;
     }

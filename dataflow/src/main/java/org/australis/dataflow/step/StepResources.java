@@ -10,6 +10,7 @@ import org.australis.core.io.Scheduler;
 public record StepResources(
         WorkerSlots liveSlots,
         WorkerSlots backgroundSlots,
+        WorkerSlots deprioritizedSlots,
         WorkerSlots largeOutputSlots,
         WorkMeter meter,
         LaneMemory memory,
@@ -25,6 +26,8 @@ public record StepResources(
         this(
                 new WorkerSlots(scheduler, heap, WorkerSlots.Kind.LIVE, countSlots(scheduler, capacities)),
                 new WorkerSlots(scheduler, heap, WorkerSlots.Kind.BACKGROUND, countSlots(scheduler, capacities)),
+                // The other cores are left to the event loop and to the steps of the other queries.
+                new WorkerSlots(scheduler, heap, WorkerSlots.Kind.BACKGROUND, Math.clamp(scheduler.getCoreCount() / 2, 2, countSlots(scheduler, capacities))),
                 new WorkerSlots(scheduler, heap, WorkerSlots.Kind.LARGE_OUTPUT, 1),
                 new WorkMeter(),
                 new LaneMemory(heap),

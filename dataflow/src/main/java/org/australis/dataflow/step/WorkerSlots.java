@@ -44,13 +44,9 @@ public final class WorkerSlots {
 
         /** Runs {@code work} on a worker, and releases the slot.  */
         public <T> CompletableFuture<T> runOnWorker(Supplier<T> work) {
-            return runOnWorker(kind == Kind.BACKGROUND, work);
-        }
-
-        public <T> CompletableFuture<T> runOnWorker(boolean hasLowPriority, Supplier<T> work) {
             Scheduler.Timer timer = scheduler.schedule(computeSliceNanos(), this::release);
             runningCount++;
-            CompletableFuture<T> result = scheduler.runOnWorker(hasLowPriority, work);
+            CompletableFuture<T> result = scheduler.runOnWorker(kind == Kind.BACKGROUND, work);
             Runnable endListener = () -> {
                 timer.cancel();
                 runningCount--;

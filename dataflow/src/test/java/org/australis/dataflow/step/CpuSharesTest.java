@@ -56,7 +56,7 @@ class CpuSharesTest implements Clock {
         runUntil(queries, 60 * SECOND);
 
         assertThat(light.maxLagNanos).isLessThan(DEADLINE_NANOS);
-        assertThat(shares.isAboveShare(light.load)).isFalse();
+        assertThat(shares.checkAboveShare(light.load, light.stepNanos)).isFalse();
         assertThat(queries.subList(1, queries.size())).allMatch(query -> query.maxLagNanos > 30 * SECOND && query.maxLagNanos < 55 * SECOND);
 
         queries.forEach(query -> query.stepNanos = MILLISECOND / 5);
@@ -70,11 +70,11 @@ class CpuSharesTest implements Clock {
         Query heavy = new Query(400 * MILLISECOND);
         Query light = new Query(MILLISECOND);
         runUntil(List.of(heavy), 10 * SECOND);
-        assertThat(shares.isAboveShare(heavy.load)).isFalse();
+        assertThat(shares.checkAboveShare(heavy.load, heavy.stepNanos)).isFalse();
 
         runUntil(List.of(heavy, light), 20 * SECOND);
-        assertThat(shares.isAboveShare(heavy.load)).isTrue();
-        assertThat(shares.isAboveShare(light.load)).isFalse();
+        assertThat(shares.checkAboveShare(heavy.load, heavy.stepNanos)).isTrue();
+        assertThat(shares.checkAboveShare(light.load, light.stepNanos)).isFalse();
         assertThat(shares.computeCores(heavy.load)).isBetween(0.8, 1.2);
     }
 
