@@ -57,5 +57,5 @@ That leaves at most 200 sessions. The gain in CPU was not measured by itself.
 - The estimates are constants from one workload, since a query is usually created before its table has rows. A group whose real state is
   much larger reaches a node's memory quota sooner than it did when queries were spread.
 - Without statistics, `width_ms < 24` looks as selective as `snr > 9`. Unselective groups with different columns do not share a node.
-- Stored placements are not regrouped. They stay correct, at the first row's traffic, until their queries are replaced.
+- Stored placements stay correct, at the first row's traffic, until their queries are replaced or `nodes regroup` moves them.
 - If `beam_health`'s queries shared their panes, one node per chain would hold them and save 17 MB/s.

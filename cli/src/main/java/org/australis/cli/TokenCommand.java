@@ -1,5 +1,8 @@
 package org.australis.cli;
 
+import org.australis.protocol.security.QueryGrant;
+import picocli.CommandLine.ArgGroup;
+import java.util.Locale;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +33,29 @@ final class TokenCommand {
         ADMIN,
         READ,
         READ_TABLES,
+        QUERY,
         INGEST
+    }
+
+    /** The components of a {@link QueryGrant}. */
+    static final class GrantOptions {
+        @Option(names = {"--tables", "--table"}, required = true, split = ",", paramLabel = "TABLE", description = "The tables and reference tables that it may read.")
+        List<String> tables = new ArrayList<>();
+
+        @Option(names = "--max-queries", paramLabel = "COUNT", description = "Its queries that are not purged. Default: 20.")
+        int maxQueryCount = 20;
+
+        @Option(names = "--max-cores", paramLabel = "CORES", description = "The CPU time of each query on each node. Default: 0.5.")
+        double maxCores = 0.5;
+
+        @Option(names = "--max-memory-mib", paramLabel = "MIB", description = "The memory quota of each query's state. Default: 32.")
+        int maxMemoryMib = 32;
+
+        QueryGrant createGrant() {
+            return new QueryGrant(
+                    tables.stream().map(table -> table.strip().toLowerCase(Locale.ROOT)).distinct().toList(),
+                    maxQueryCount, maxCores, (long) maxMemoryMib << 20);
+        }
     }
 
     /** The arguments of {@code token create}. */
@@ -42,7 +67,7 @@ final class TokenCommand {
                 names = "--role",
                 required = true,
                 paramLabel = "ROLE",
-                description = "admin, read, read_tables or ingest.")
+                description = "admin, read, read_tables, query or ingest.")
         TokenRole role = TokenRole.READ;
 
         @Option(
@@ -54,6 +79,10 @@ final class TokenCommand {
 
         @Option(names = "--all-sites", description = "Let an ingest token send to every stream.")
         boolean allSites;
+
+        @ArgGroup(exclusive = false, heading = "For --role query:%n")
+        @Nullable
+        GrantOptions grant;
 
         @Option(
                 names = {"-o", "--output"},
@@ -68,13 +97,17 @@ final class TokenCommand {
         if (options.role == TokenRole.INGEST && options.sites.isEmpty() != options.allSites) {
             throw AustralisException.invalid("--role ingest needs either --sites or --all-sites");
         }
+        GrantOptions grant = options.grant;
+        if ((grant != null) != (options.role == TokenRole.QUERY) || (grant != null && !options.sites.isEmpty())) {
+            throw AustralisException.invalid("--role query needs --tables and takes no --sites; no other role takes --tables");
+        }
         Path outputFile = options.outputFile;
         if (outputFile != null && Files.exists(outputFile)) {
             throw new AustralisException(AustralisException.Code.CONFLICT, outputFile + " already exists");
         }
         String token = HeldClusterCall.runCall(
                         cluster,
-                        client -> client.createToken(
+                        client -> grant != null ? client.createQueryToken(options.name, grant.createGrant()) : client.createToken(
                                 options.name,
                                 Role.valueOf(options.role.name()),
                                 options.sites.stream()
@@ -123,7 +156,9 @@ final class TokenCommand {
 
     private static List<String> formatRow(Principal token) {
         boolean hasAllSites = token.role() == Role.INGEST && token.sites().isEmpty();
+        QueryGrant grant = token.grant();
+        String limits = grant == null ? "" : " (tables %s; %d queries, %s cores, %d MiB)".formatted(String.join(",", grant.tables()), grant.maxQueryCount(), grant.maxCores(), grant.maxMemoryBytes() >> 20);
         return List.of(
-                token.name(), token.role().formatName(), hasAllSites ? "(all)" : String.join(",", token.sites()));
+                token.name(), token.role().formatName() + limits, hasAllSites ? "(all)" : String.join(",", token.sites()));
     }
 }

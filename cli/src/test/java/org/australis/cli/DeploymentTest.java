@@ -89,6 +89,10 @@ class DeploymentTest {
                             .assertSuccess()
                             .output())
                     .isEqualToIgnoringWhitespace("name role sites operator admin site ingest 24,25");
+            runCommand(client, "token create ann --role query --token-file", operatorToken).assertFailure("needs --tables");
+            runCommand(client, "token create ann --role query --tables A,b --max-queries 3 --token-file", operatorToken).assertSuccess();
+            assertThat(runCommand(client, "token list --token-file", operatorToken).output())
+                    .contains("query (tables a,b; 3 queries, 0.5 cores, 32 MiB)");
             runCommand(client, "token revoke site --token-file", operatorToken).assertSuccess();
             runCommand(client, "status").assertFailure("revoked");
             runCommand(root, "status").assertFailure("revoked");

@@ -1,5 +1,7 @@
 package org.australis.client;
 
+import org.australis.protocol.security.QueryGrant;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -186,8 +188,17 @@ public final class AustralisClient implements AutoCloseable {
      * @param sites the sites of an ingest token, or empty for all
      */
     public String createToken(String name, Role role, List<String> sites) {
+        return createToken(name, role, sites, null);
+    }
+
+    /** As {@link #createToken(String, Role, List)}, with the role {@link Role#QUERY}. */
+    public String createQueryToken(String name, QueryGrant grant) {
+        return createToken(name, Role.QUERY, List.of(), grant);
+    }
+
+    private String createToken(String name, Role role, List<String> sites, @Nullable QueryGrant grant) {
         String secret = SecretFiles.generateSecret();
-        Principal token = new Principal(name, role, sites, BearerToken.hashSecret(secret));
+        Principal token = new Principal(name, role, sites, BearerToken.hashSecret(secret), grant);
         return BearerToken.formatText(loop.call(() -> admin.createToken(token)), secret);
     }
 

@@ -116,6 +116,10 @@ final class IngestFloors {
 
     private long findFloor(DeployedQuery query, PartitionId partition, Set<List<TableEntry.Stream>> usedStreams) {
         long floor = Timestamps.END;
+        if (query.getEntry().settings().owner() != null) {
+            // Only the table's retention keeps the input of a query with an owner.
+            return floor;
+        }
         for (int scan = 0; scan < query.getEntry().scans().size() && query.holdsInput(); scan++) {
             if (query.getScan(scan).table().equals(partition.table())) {
                 // The catalog lists a new stream before the log has it.

@@ -22,11 +22,12 @@ public record QueryFailures(QueryEntry query, List<FailureEntry> entries) {
                         .toList());
     }
 
-    /** Returns the failed versions that read {@code table}. Its retention is suspended while there is one. */
+    /** Returns the failed versions without an owner that read {@code table}. Its retention is suspended while there is one. */
     public static List<QueryEntry> listFailedReaders(CatalogSnapshot snapshot, String table) {
         return snapshot.list(QueryEntry.KIND).stream()
                 .filter(query -> query.plan().scans().stream()
                                 .anyMatch(scan -> scan.table().equals(table))
+                        && query.settings().owner() == null
                         && read(snapshot, query).findQueryFailure() != null)
                 .toList();
     }

@@ -11,19 +11,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retentionNanos how much event time of the record to keep, or {@code Timestamps.END}
  * @param declaredOptions the WITH clause by lower-case name; null if a catalog format before 7 stored the query
+ * @param owner null if an administrator has created the query
  */
 public record QuerySettings(
-        long maxDelayNanos, long retentionNanos, @Nullable Map<String, String> declaredOptions) {
+        long maxDelayNanos, long retentionNanos, @Nullable Map<String, String> declaredOptions, @Nullable QueryOwner owner) {
     /** Returns the settings of a query that declares only {@code max_delay}. */
     public static QuerySettings ofMaxDelay(long maxDelayNanos) {
-        return new QuerySettings(maxDelayNanos, Timestamps.END, Map.of("max_delay", maxDelayNanos + "ns"));
+        return new QuerySettings(maxDelayNanos, Timestamps.END, Map.of("max_delay", maxDelayNanos + "ns"), null);
     }
 
     public QuerySettings withDeclaredOptions(@Nullable Map<String, String> nextOptions) {
-        return new QuerySettings(maxDelayNanos, retentionNanos, nextOptions);
+        return new QuerySettings(maxDelayNanos, retentionNanos, nextOptions, owner);
+    }
+
+    public QuerySettings withOwner(@Nullable QueryOwner nextOwner) {
+        return new QuerySettings(maxDelayNanos, retentionNanos, declaredOptions, nextOwner);
     }
 
     QuerySettings withUnlimitedRetention() {
-        return new QuerySettings(maxDelayNanos, Timestamps.END, declaredOptions);
+        return new QuerySettings(maxDelayNanos, Timestamps.END, declaredOptions, owner);
     }
 }

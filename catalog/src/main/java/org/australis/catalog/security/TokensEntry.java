@@ -1,5 +1,6 @@
 package org.australis.catalog.security;
 
+import org.australis.protocol.security.QueryGrant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +27,9 @@ record TokensEntry(List<Principal> tokens, List<String> adoptedHashes) {
     static final int MAX_SITE_COUNT = 256;
     private static final int MAX_SITE_LENGTH = 256;
     private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}");
+
+    /** It has no underscore, so no token's prefix for query names begins with another's. */
+    private static final Pattern QUERY_TOKEN_NAME = Pattern.compile("[a-z][a-z0-9]{0,31}");
 
     private static TokensEntry readStored(CatalogSnapshot snapshot) {
         return Objects.requireNonNullElse(snapshot.find(KIND, NAME), new TokensEntry(List.of(), List.of()));
@@ -112,6 +116,20 @@ record TokensEntry(List<Principal> tokens, List<String> adoptedHashes) {
         return tokens.stream().filter(token -> !token.name().equals(name)).toList();
     }
 
+    private static void validateGrant(Principal token) {
+        QueryGrant grant = token.grant();
+        if ((grant != null) != (token.role() == Role.QUERY)) {
+            throw AustralisException.invalid("a token has tables and query limits if and only if its role is query, but the role is " + token.role().formatName());
+        }
+        if (grant != null) {
+            grant.validateLimits();
+            if (!QUERY_TOKEN_NAME.matcher(token.name()).matches()) {
+                throw AustralisException.invalid("the name of the query token is " + Values.quoteText(token.name())
+                        + "; expected a lower-case letter and up to 31 lower-case letters or digits, since it begins the names of its queries");
+            }
+        }
+    }
+
     private static void validateToken(Principal token) {
         if (!TOKEN_NAME.matcher(token.name()).matches()) {
             throw AustralisException.invalid("the token name is " + Values.quoteText(token.name())
@@ -120,9 +138,10 @@ record TokensEntry(List<Principal> tokens, List<String> adoptedHashes) {
         if (!BearerToken.isValidHash(token.tokenHash())) {
             throw AustralisException.invalid("the token hash is not 64 hexadecimal digits");
         }
-        if (!List.of(Role.ADMIN, Role.READ, Role.READ_TABLES, Role.INGEST).contains(token.role())) {
-            throw AustralisException.invalid("the role of a token is admin, read, read_tables or ingest");
+        if (!List.of(Role.ADMIN, Role.READ, Role.READ_TABLES, Role.QUERY, Role.INGEST).contains(token.role())) {
+            throw AustralisException.invalid("the role of a token is admin, read, read_tables, query or ingest");
         }
+        validateGrant(token);
         if (token.role() != Role.INGEST && !token.sites().isEmpty()) {
             throw AustralisException.invalid("only an ingest token has sites, but the role is "
                     + token.role().formatName());

@@ -27,7 +27,7 @@ class QueryEntryMigrationTest {
             PlacementFixture.createPlan(1, 1, null),
             List.of(),
             0,
-            new QuerySettings(SECOND, END, null),
+            new QuerySettings(SECOND, END, null, null),
             List.of(),
             List.of());
 

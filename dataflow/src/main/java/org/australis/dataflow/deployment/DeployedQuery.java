@@ -1,5 +1,6 @@
 package org.australis.dataflow.deployment;
 
+import org.australis.catalog.metadata.QueryOwner;
 import org.australis.dataflow.step.QueryLoad;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
@@ -74,7 +75,8 @@ public final class DeployedQuery {
         this.capacities = capacities;
         this.catalog = catalog;
         this.entry = entry;
-        load = new QueryLoad(entry.maxDelayNanos());
+        QueryOwner owner = entry.settings().owner();
+        load = new QueryLoad(entry.maxDelayNanos(), owner == null ? Double.POSITIVE_INFINITY : owner.maxCores());
         failures = new QueryFailures(entry, List.of());
     }
 
@@ -342,10 +344,15 @@ public final class DeployedQuery {
                 new CostMeter(load));
     }
 
+    private long computeQuotaBytes() {
+        QueryOwner owner = entry.settings().owner();
+        return Math.min(capacities.getFragmentQuotaBytes(), owner == null ? Long.MAX_VALUE : owner.maxMemoryBytes());
+    }
+
     private PipelineFactory createFactory(QueryPlan.StageInput step) {
         try {
             PipelineOptions options = new PipelineOptions(
-                    entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes(), isStateScarce);
+                    entry.start(), loadReferenceTables(), computeQuotaBytes(), isStateScarce);
             return step.scan()
                     ? PipelineCompiler.compileScan(entry.plan(), step.index(), options)
                     : PipelineCompiler.compile(getStep(step).root(), options);

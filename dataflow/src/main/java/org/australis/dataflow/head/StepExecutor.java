@@ -46,7 +46,7 @@ final class StepExecutor {
     private static final class Request {
         final LaneStep step;
         final StepPriority priority;
-        final long requestNanos;
+        long requestNanos;
         long waitingBytes;
 
         Request(LaneStep step, StepPriority priority, long requestNanos) {
@@ -152,7 +152,15 @@ final class StepExecutor {
 
     private void requestTurn(Request request) {
         long order = request.priority.order();
-        if (request.priority.isBacklog()) {
+        long throttleNanos = getQueryLoad(request.step).computeThrottleNanos(clock.monotonicNanos());
+        if (throttleNanos > 0) {
+            scheduler.schedule(throttleNanos, () -> {
+                if (checkRequest(request, null)) {
+                    request.requestNanos = clock.monotonicNanos();
+                    requestTurn(request);
+                }
+            });
+        } else if (request.priority.isBacklog()) {
             resources
                     .backgroundSlots()
                     .acquire(
@@ -288,6 +296,7 @@ final class StepExecutor {
             getCost(request).recordStep(rowCount, result.durationNanos());
             step.getState().getProgram().getStage().costMeter().recordChunk(rowCount, result.durationNanos());
 
+            getQueryLoad(step).chargeStep(result.durationNanos(), clock.monotonicNanos());
             LaneStep.Chunk chunk = result.chunk().orElseThrow();
             long previousStateBytes = step.getState().getStateBytes();
             step.endChunk(chunk.boundary());

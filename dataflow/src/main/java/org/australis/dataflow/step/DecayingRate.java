@@ -12,6 +12,12 @@ final class DecayingRate {
         return durationNanos / TIME_CONSTANT_NANOS;
     }
 
+    /** Returns how long the rate takes to decay to {@code maxRate} without further work. */
+    long computeDecayNanos(double maxRate, long nowNanos) {
+        double currentRate = computeRate(nowNanos);
+        return currentRate <= maxRate ? 0 : (long) Math.ceil(TIME_CONSTANT_NANOS * Math.log(currentRate / maxRate));
+    }
+
     void addWork(long durationNanos, long nowNanos) {
         rate = computeRate(nowNanos) + computeIncrease(durationNanos);
         updateNanos = nowNanos;

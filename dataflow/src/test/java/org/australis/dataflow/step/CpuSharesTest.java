@@ -18,7 +18,7 @@ class CpuSharesTest implements Clock {
     private static final long DEADLINE_NANOS = 2 * SECOND;
 
     private final class Query {
-        final QueryLoad load = new QueryLoad(3 * SECOND);
+        final QueryLoad load = new QueryLoad(3 * SECOND, Double.POSITIVE_INFINITY);
         long stepNanos;
         long nextInputNanos;
         long requestNanos;
@@ -76,6 +76,19 @@ class CpuSharesTest implements Clock {
         assertThat(shares.checkAboveShare(heavy.load, heavy.stepNanos)).isTrue();
         assertThat(shares.checkAboveShare(light.load, light.stepNanos)).isFalse();
         assertThat(shares.computeCores(heavy.load)).isBetween(0.8, 1.2);
+    }
+
+    @Test
+    void throttleLimitsTheMeanUseOfAQueryWithAnOwner() {
+        QueryLoad load = new QueryLoad(3 * SECOND, 0.2);
+        long stepNanos = 20 * MILLISECOND;
+        long busyNanos = 0;
+        while (nowNanos < 100 * SECOND) {
+            nowNanos += load.computeThrottleNanos(nowNanos) + stepNanos;
+            load.chargeStep(stepNanos, nowNanos);
+            busyNanos += stepNanos;
+        }
+        assertThat(busyNanos).isBetween(19 * SECOND, 22 * SECOND);
     }
 
     @Override

@@ -33,7 +33,6 @@ import org.australis.protocol.admin.AdminMethods.SqlResponse;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
-import org.australis.protocol.security.Permission;
 import org.australis.protocol.security.Principal;
 import org.australis.protocol.security.Role;
 import org.australis.sql.statement.Statement;
@@ -156,9 +155,7 @@ public final class AdminService {
             }
             if (!tokenHash.isEmpty() && !ScriptRunner.isReadOnly(statement)) {
                 endpoint.authenticator().requireValidToken(tokenHash);
-                endpoint.authenticator()
-                        .getPrincipalByHash(tokenHash)
-                        .requirePermission(Permission.ADMIN, "the statement at " + statement.position());
+                OwnedQueries.requirePermitted(endpoint.authenticator().getPrincipalByHash(tokenHash), statement);
             }
         }
         return statements;

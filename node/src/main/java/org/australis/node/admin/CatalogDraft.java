@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import org.australis.protocol.security.Principal;
 import java.util.List;
 import java.util.Objects;
 import org.australis.catalog.CatalogKind;
@@ -28,6 +29,7 @@ final class CatalogDraft implements SqlCatalog {
     private final Transaction transaction = Transaction.create();
     private CatalogState state;
     private long lastQueryId;
+    private @Nullable Principal author;
 
     /** Creates a draft that will not be submitted. */
     CatalogDraft(CatalogState baseState) {
@@ -47,6 +49,16 @@ final class CatalogDraft implements SqlCatalog {
 
     CatalogState getSnapshot() {
         return state;
+    }
+
+    /** Returns the token whose statements the draft applies, or null if it has none. */
+    @Nullable
+    Principal findAuthor() {
+        return author;
+    }
+
+    void setAuthor(Principal author) {
+        this.author = author;
     }
 
     /** Returns a draft with the present content of this one, whose changes are discarded. */

@@ -1,5 +1,6 @@
 package org.australis.node.admin;
 
+import org.australis.catalog.metadata.QueryOwner;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -99,6 +100,7 @@ final class QueryCreator {
         QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
         List<Integer> keyColumns = options.resolveKeyColumns(plan.schema());
         return statement.position().locateErrors(() -> {
+            QueryOwner owner = OwnedQueries.admitVersion(draft, statement.name(), plan);
             requireLoadedReferenceTables(plan);
             ReferenceMemory.checkQuery(plan, draft.getSnapshot());
             long start = inputTimes.resolveStart(startOption, plan, draft);
@@ -111,14 +113,14 @@ final class QueryCreator {
                     plan,
                     keyColumns,
                     start,
-                    createSettings(options),
+                    createSettings(options).withOwner(owner),
                     assignment.scans(),
                     assignment.stages());
         });
     }
 
     static QuerySettings createSettings(QueryOptions options) {
-        return new QuerySettings(options.maxDelayNanos(), options.retentionNanos(), options.declaredOptions());
+        return new QuerySettings(options.maxDelayNanos(), options.retentionNanos(), options.declaredOptions(), null);
     }
 
     /** Describes the query as it would be created now. */

@@ -79,7 +79,7 @@ record Redeployment(CatalogDraft draft, ClusterConfig config) {
             return null;
         }
         QueryEntry updated =
-                existing.withDefinition(statement.select().text(), QueryCreator.createSettings(statement.options()));
+                existing.withDefinition(statement.select().text(), QueryCreator.createSettings(statement.options()).withOwner(existing.settings().owner()));
         if (!updated.equals(existing)) {
             draft.putEntry(QueryEntry.KIND, existing.name(), updated);
         }
@@ -142,6 +142,7 @@ record Redeployment(CatalogDraft draft, ClusterConfig config) {
         QuerySettings stored = query.settings();
         return QueryCreator.createSettings(options)
                 .withDeclaredOptions(stored.declaredOptions())
+                .withOwner(stored.owner())
                 .equals(stored);
     }
 

@@ -1,5 +1,7 @@
 package org.australis.node.admin;
 
+import java.util.TreeSet;
+import java.util.Set;
 import java.util.List;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
@@ -174,20 +176,25 @@ final class SchemaEditor {
             throw new AustralisException(Code.CONFLICT, "table '" + name + "' has streams, so it cannot be dropped");
         }
         requireNoDependentView(name);
+        Set<String> ownedNames = new TreeSet<>();
         for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
             if (query.plan().referenceTables().contains(name)
                     || query.plan().scans().stream()
                             .anyMatch(scan -> scan.table().equals(name))) {
-                throw new AustralisException(
+                if (query.settings().owner() == null) {
+                    throw new AustralisException(
                         Code.CONFLICT,
                         "query '" + query.resolveQueryName() + "' reads '" + name + "'; drop it with PURGE first");
+                }
+                ownedNames.add(query.resolveQueryName());
             }
         }
+        ownedNames.forEach(query -> dropQuery(new Statement.DropQuery(drop.position(), query, false, true)));
         draft.deleteEntry(TableEntry.KIND, name);
         draft.deleteEntry(TableIdentityEntry.KIND, name);
         draft.deleteEntry(ReferenceTableEntry.KIND, name);
         draft.releaseName(TableEntry.KIND, name, List.of());
-        return "dropped table " + name;
+        return "dropped table " + name + (ownedNames.isEmpty() ? "" : "; purged the owned queries " + String.join(", ", ownedNames));
     }
 
     private void requireNoDependentView(String name) {

@@ -206,6 +206,10 @@ final class ScriptGuard {
         return committer
                 .<Supplier<CompletableFuture<T>>>commitDraft(draft -> {
                     requireValidToken();
+                    if (!tokenHash.isEmpty()) {
+                        draft.setAuthor(authenticator.getPrincipalByHash(tokenHash));
+                        OwnedQueries.requireOwnTargets(draft, statements);
+                    }
                     statements.forEach(statement -> requireSameTarget(statement, draft.getSnapshot()));
                     CompletableFuture<Void> check = callerCheck.requireWaiting();
                     return Futures.setTimeout(

@@ -59,7 +59,7 @@ record ViewEditor(CatalogDraft draft) {
         }
     }
 
-    /** Returns the latest versions of the running queries that read one of {@code viewNames}, also through another view. */
+    /** Returns the latest versions of the running queries that read one of {@code viewNames}, also through another view. A query with an owner is no reader, since it keeps the definitions that it was planned with. */
     List<Reader> listReaders(Collection<String> viewNames) {
         CatalogSnapshot snapshot = draft.getSnapshot();
         List<String> dependentNames = snapshot.list(ViewEntry.KIND).stream()
@@ -73,6 +73,7 @@ record ViewEditor(CatalogDraft draft) {
             // The search of the text only saves the planner's time.
             if (!query.dropped()
                     && !query.isRepair()
+                    && query.settings().owner() == null
                     && query.span().to() == Timestamps.END
                     && dependentNames.stream().anyMatch(text::contains)) {
                 Set<String> readNames = new TreeSet<>(listDependencies(query));

@@ -1,5 +1,6 @@
 package org.australis.protocol.security;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.australis.core.AustralisException;
 
@@ -9,9 +10,14 @@ import org.australis.core.AustralisException;
  * @param name the name of the token or node
  * @param sites the sites to which it may ingest, or empty for all
  * @param tokenHash empty unless it has presented a token
+ * @param grant null unless the role is {@link Role#QUERY}
  */
-public record Principal(String name, Role role, List<String> sites, String tokenHash) {
+public record Principal(String name, Role role, List<String> sites, String tokenHash, @Nullable QueryGrant grant) {
     public static final Principal ANONYMOUS = new Principal("anonymous", Role.ANONYMOUS, List.of(), "");
+
+    public Principal(String name, Role role, List<String> sites, String tokenHash) {
+        this(name, role, sites, tokenHash, null);
+    }
 
     public static Principal ofNode(String nodeName) {
         return new Principal(nodeName, Role.NODE, List.of(), "");
@@ -21,6 +27,15 @@ public record Principal(String name, Role role, List<String> sites, String token
     public void requirePermission(Permission permission, String operation) {
         if (!role.hasPermission(permission)) {
             throw createForbiddenError(operation);
+        }
+    }
+
+    /** Throws FORBIDDEN unless the role or the grant permits reading the rows of {@code table}. */
+    public void requireReadableTable(String table) {
+        if (grant == null) {
+            requirePermission(Permission.READ_TABLES, "reading table " + table + "; that needs the role read_tables");
+        } else if (!grant.tables().contains(table)) {
+            throw createForbiddenError("reading table " + table + "; its tables are " + grant.tables());
         }
     }
 

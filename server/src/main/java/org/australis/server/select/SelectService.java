@@ -72,8 +72,7 @@ public final class SelectService implements AutoCloseable {
                 bindQuery(isDescription ? SystemTables.formatDescription(tokens, catalog) : text, catalog, parameters);
         for (String name : query.listDependencies()) {
             if (read.snapshot().find(TableEntry.KIND, name) != null) {
-                principal.requirePermission(
-                        Permission.READ_TABLES, "reading table " + name + "; that needs the role read_tables");
+                principal.requireReadableTable(name);
             }
         }
         StoredData.CatalogRead usedRead = new StoredData.CatalogRead(
