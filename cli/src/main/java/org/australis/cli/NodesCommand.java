@@ -70,7 +70,9 @@ final class NodesCommand {
         printProgress(name + " is drained.");
     }
 
-    @Command(name = "regroup", description = "Move the queries of one stage to the nodes that they would get now, as after adding nodes.")
+    @Command(
+            name = "regroup",
+            description = "Move the queries of one stage to the nodes that they would get now, as after adding nodes.")
     void regroupQueries(
             @Mixin ClientOptions cluster,
             @Option(

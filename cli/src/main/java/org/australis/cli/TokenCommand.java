@@ -1,20 +1,20 @@
 package org.australis.cli;
 
-import org.australis.protocol.security.QueryGrant;
-import picocli.CommandLine.ArgGroup;
-import java.util.Locale;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.australis.client.AustralisClient;
 import org.australis.core.AustralisException;
 import org.australis.protocol.security.BearerToken;
 import org.australis.protocol.security.Principal;
+import org.australis.protocol.security.QueryGrant;
 import org.australis.protocol.security.Role;
 import org.australis.runtime.security.SecretFiles;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,22 +39,41 @@ final class TokenCommand {
 
     /** The components of a {@link QueryGrant}. */
     static final class GrantOptions {
-        @Option(names = {"--tables", "--table"}, required = true, split = ",", paramLabel = "TABLE", description = "The tables and reference tables that it may read.")
+        @Option(
+                names = {"--tables", "--table"},
+                required = true,
+                split = ",",
+                paramLabel = "TABLE",
+                description = "The tables and reference tables that it may read.")
         List<String> tables = new ArrayList<>();
 
-        @Option(names = "--max-queries", paramLabel = "COUNT", description = "Its queries that are not purged. Default: 20.")
+        @Option(
+                names = "--max-queries",
+                paramLabel = "COUNT",
+                description = "Its queries that are not purged. Default: 20.")
         int maxQueryCount = 20;
 
-        @Option(names = "--max-cores", paramLabel = "CORES", description = "The CPU time of each query on each node. Default: 0.5.")
+        @Option(
+                names = "--max-cores",
+                paramLabel = "CORES",
+                description = "The CPU time of each query on each node. Default: 0.5.")
         double maxCores = 0.5;
 
-        @Option(names = "--max-memory-mib", paramLabel = "MIB", description = "The memory quota of each query's state. Default: 32.")
+        @Option(
+                names = "--max-memory-mib",
+                paramLabel = "MIB",
+                description = "The memory quota of each query's state. Default: 32.")
         int maxMemoryMib = 32;
 
         QueryGrant createGrant() {
             return new QueryGrant(
-                    tables.stream().map(table -> table.strip().toLowerCase(Locale.ROOT)).distinct().toList(),
-                    maxQueryCount, maxCores, (long) maxMemoryMib << 20);
+                    tables.stream()
+                            .map(table -> table.strip().toLowerCase(Locale.ROOT))
+                            .distinct()
+                            .toList(),
+                    maxQueryCount,
+                    maxCores,
+                    (long) maxMemoryMib << 20);
         }
     }
 
@@ -99,7 +118,8 @@ final class TokenCommand {
         }
         GrantOptions grant = options.grant;
         if ((grant != null) != (options.role == TokenRole.QUERY) || (grant != null && !options.sites.isEmpty())) {
-            throw AustralisException.invalid("--role query needs --tables and takes no --sites; no other role takes --tables");
+            throw AustralisException.invalid(
+                    "--role query needs --tables and takes no --sites; no other role takes --tables");
         }
         Path outputFile = options.outputFile;
         if (outputFile != null && Files.exists(outputFile)) {
@@ -107,13 +127,15 @@ final class TokenCommand {
         }
         String token = HeldClusterCall.runCall(
                         cluster,
-                        client -> grant != null ? client.createQueryToken(options.name, grant.createGrant()) : client.createToken(
-                                options.name,
-                                Role.valueOf(options.role.name()),
-                                options.sites.stream()
-                                        .map(String::strip)
-                                        .distinct()
-                                        .toList()))
+                        client -> grant != null
+                                ? client.createQueryToken(options.name, grant.createGrant())
+                                : client.createToken(
+                                        options.name,
+                                        Role.valueOf(options.role.name()),
+                                        options.sites.stream()
+                                                .map(String::strip)
+                                                .distinct()
+                                                .toList()))
                 .result();
         if (outputFile == null) {
             spec.commandLine().getOut().println(token);
@@ -157,8 +179,17 @@ final class TokenCommand {
     private static List<String> formatRow(Principal token) {
         boolean hasAllSites = token.role() == Role.INGEST && token.sites().isEmpty();
         QueryGrant grant = token.grant();
-        String limits = grant == null ? "" : " (tables %s; %d queries, %s cores, %d MiB)".formatted(String.join(",", grant.tables()), grant.maxQueryCount(), grant.maxCores(), grant.maxMemoryBytes() >> 20);
+        String limits = grant == null
+                ? ""
+                : " (tables %s; %d queries, %s cores, %d MiB)"
+                        .formatted(
+                                String.join(",", grant.tables()),
+                                grant.maxQueryCount(),
+                                grant.maxCores(),
+                                grant.maxMemoryBytes() >> 20);
         return List.of(
-                token.name(), token.role().formatName() + limits, hasAllSites ? "(all)" : String.join(",", token.sites()));
+                token.name(),
+                token.role().formatName() + limits,
+                hasAllSites ? "(all)" : String.join(",", token.sites()));
     }
 }

@@ -1,7 +1,5 @@
 package org.australis.client;
 
-import org.australis.protocol.security.QueryGrant;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -25,6 +23,7 @@ import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.NodeMethods;
 import org.australis.protocol.security.BearerToken;
 import org.australis.protocol.security.Principal;
+import org.australis.protocol.security.QueryGrant;
 import org.australis.protocol.security.Role;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.ProcessEnvironment;
@@ -33,6 +32,7 @@ import org.australis.transport.Endpoint;
 import org.australis.transport.Endpoints;
 import org.australis.transport.SubscriberMemory;
 import org.australis.transport.session.Session;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread-safe connection to a cluster. All its sources and subscriptions share one event loop. Methods block until

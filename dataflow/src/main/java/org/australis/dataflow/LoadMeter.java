@@ -1,15 +1,15 @@
 package org.australis.dataflow;
 
-import org.australis.dataflow.step.CpuShares;
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.australis.catalog.placement.MeasuredLoad;
 import org.australis.core.io.Clock;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentId;
+import org.australis.dataflow.step.CpuShares;
 import org.australis.protocol.feed.MissingInputs;
 
 /** Sums the time that this node's lanes spend on live input, on the event loop and on workers. */
@@ -33,12 +33,14 @@ final class LoadMeter {
     MeasuredLoad takeLoad(Map<FragmentId, StageReplica> replicas, Map<Long, DeployedQuery> queries) {
         double elapsedNanos = (double) Math.max(1, clock.monotonicNanos() - startNanos);
         startNanos = clock.monotonicNanos();
-        Map<Long, Long> replicaCounts = replicas.keySet().stream().collect(Collectors.groupingBy(FragmentId::queryId, Collectors.counting()));
+        Map<Long, Long> replicaCounts =
+                replicas.keySet().stream().collect(Collectors.groupingBy(FragmentId::queryId, Collectors.counting()));
         double total = 0;
         List<MeasuredLoad.Replica> movableReplicas = new ArrayList<>();
         for (Map.Entry<FragmentId, StageReplica> entry : replicas.entrySet()) {
             FragmentId id = entry.getKey();
-            double queryCores = shares.computeCores(Objects.requireNonNull(queries.get(id.queryId())).getLoad());
+            double queryCores = shares.computeCores(
+                    Objects.requireNonNull(queries.get(id.queryId())).getLoad());
             double load = Math.max(
                     entry.getValue().takeBusyNanos() / elapsedNanos,
                     queryCores / Objects.requireNonNull(replicaCounts.get(id.queryId())) / workerCapacity);

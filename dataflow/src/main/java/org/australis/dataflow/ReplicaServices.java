@@ -13,4 +13,5 @@ record ReplicaServices(
         ConsumerCheckpoints consumerCheckpoints,
         ReaderLeases readerLeases,
         WorkerSlots largeStepSlots,
-        CpuShares shares, StateCopyQueue stateCopies) {}
+        CpuShares shares,
+        StateCopyQueue stateCopies) {}

@@ -1,6 +1,5 @@
 package org.australis.dataflow;
 
-import org.australis.dataflow.step.CpuShares;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -19,6 +18,7 @@ import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.stage.StageRun;
 import org.australis.dataflow.stage.StageRuntime;
 import org.australis.dataflow.step.CostMeter;
+import org.australis.dataflow.step.CpuShares;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.feed.FeedState;

@@ -1,15 +1,15 @@
 package org.australis.engine;
 
-import org.australis.core.batch.RowHash;
 import java.util.List;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
+import org.australis.core.schema.Schema;
 import org.australis.core.selection.RangeFilter;
 import org.australis.core.selection.Selection;
-import org.australis.core.schema.Schema;
-import org.australis.engine.sharing.TableView;
-import org.australis.core.batch.Batch;
-import org.australis.engine.plan.QueryPlan;
-import org.jspecify.annotations.Nullable;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.sharing.TableView;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the table rows from which a scan computes its output for one partition of its consumer. Over those rows, the scan emits
@@ -36,7 +36,9 @@ public final class ScanPartitioner {
                 || !(scan.root() instanceof PlanNode.WindowAggregate aggregate)
                 || aggregate.phase() != PlanNode.WindowAggregate.Phase.PARTIAL
                 // The output has the start of the pane, and then the group keys.
-                || !scan.outputKeys().stream().allMatch(column -> column >= 1 && column <= aggregate.keys().size())) {
+                || !scan.outputKeys().stream()
+                        .allMatch(column ->
+                                column >= 1 && column <= aggregate.keys().size())) {
             return null;
         }
         TableView view = TableView.matchPlan(aggregate.input());
@@ -44,7 +46,10 @@ public final class ScanPartitioner {
                 ? null
                 : new ScanPartitioner(
                         scan,
-                        scan.outputKeys().stream().map(column -> view.columns().get(aggregate.keys().get(column - 1))).toList(),
+                        scan.outputKeys().stream()
+                                .map(column ->
+                                        view.columns().get(aggregate.keys().get(column - 1)))
+                                .toList(),
                         partitionCount,
                         partition);
     }
@@ -60,6 +65,7 @@ public final class ScanPartitioner {
         }
         return rowCount == 0
                 ? Batch.EMPTY
-                : selection.restoreColumns(tableRows.selectColumns(selection.columns()).gather(rows, rowCount), tableSchema);
+                : selection.restoreColumns(
+                        tableRows.selectColumns(selection.columns()).gather(rows, rowCount), tableSchema);
     }
 }

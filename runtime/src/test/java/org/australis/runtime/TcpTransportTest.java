@@ -179,6 +179,40 @@ class TcpTransportTest {
         assertThat(clientEvents.take()).asString().startsWith("closed").contains("refused");
     }
 
+    @Test
+    void distinguishesARefusalFromTheEndOfAConnection() throws Exception {
+        ProcessEnvironment client = startNode("far", Map.of());
+        Transport.Handler handler = new Transport.Handler() {
+            @Override
+            public void onConnect() {}
+
+            @Override
+            public void onFrame(byte[] frame) {}
+
+            @Override
+            public void onClose(String cause) {
+                clientEvents.add("closed");
+            }
+
+            @Override
+            public void onConnectionRefused(String cause) {
+                clientEvents.add("refused");
+            }
+        };
+        Runnable connector =
+                () -> client.compute(() -> client.getEnvironment().transport().connect("server", handler))
+                        .join();
+
+        connector.run();
+        assertThat(clientEvents.take()).isEqualTo("refused");
+
+        try (ServerSocket server = new ServerSocket(ports.getFirst(), 1, LOOPBACK)) {
+            connector.run();
+            server.accept().close();
+            assertThat(clientEvents.take()).isEqualTo("closed");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {Transport.MAX_FRAME_BYTES + 1, -1})
     void closesOnlyTheConnectionOfAnOversizedFrame(int length) throws Exception {

@@ -1,12 +1,12 @@
 package org.australis.server;
 
-import org.australis.transport.Endpoint;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.ProcessEnvironment;
+import org.australis.transport.Endpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

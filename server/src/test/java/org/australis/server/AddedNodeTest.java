@@ -1,22 +1,24 @@
 package org.australis.server;
 
-import org.australis.client.StreamWriter;
-import java.time.Instant;
-import org.junit.jupiter.api.Timeout;
-import java.util.ArrayList;
-import org.australis.client.subscriber.QueryEvent;
-import java.util.List;
-import org.australis.core.config.NodeRole;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.australis.core.time.Timestamps;
-import org.australis.runtime.ClusterDirectory;
-import org.australis.core.config.ClusterConfig;
-import java.util.Map;
-import java.nio.file.Path;
-import org.australis.protocol.admin.ClusterStatus;
-import org.australis.client.AustralisClient;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.australis.client.AustralisClient;
+import org.australis.client.StreamWriter;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.config.NodeRole;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.runtime.ClusterDirectory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 @Timeout(120)
 class AddedNodeTest {
     @Test
@@ -31,12 +33,17 @@ class AddedNodeTest {
                     CREATE TABLE t (ts TIMESTAMP(6) NOT NULL, id BIGINT NOT NULL) WITH (time_column = 'ts');
                     CREATE STREAM 's' INTO t WITH (region = 'r01')""");
 
-            directory.write(new ClusterConfig(List.of(first, nodes.getLast().withRoles(NodeRole.QUERY)), List.of("n0"), Map.of()));
+            directory.write(new ClusterConfig(
+                    List.of(first, nodes.getLast().withRoles(NodeRole.QUERY)), List.of("n0"), Map.of()));
             cluster.startNode("n1");
-            TestCluster.waitUntil(() -> client.getStatus().nodes().stream().filter(ClusterStatus.NodeStatus::ready).count() == 2);
+            TestCluster.waitUntil(() -> client.getStatus().nodes().stream()
+                            .filter(ClusterStatus.NodeStatus::ready)
+                            .count()
+                    == 2);
             // A node that misses the probe of a placement is avoided.
             TestCluster.waitUntil(() -> {
-                client.executeSql("DROP QUERY IF EXISTS q PURGE; CREATE QUERY q WITH (replicas = 1) AS SELECT id FROM t");
+                client.executeSql(
+                        "DROP QUERY IF EXISTS q PURGE; CREATE QUERY q WITH (replicas = 1) AS SELECT id FROM t");
                 return client.describeQuery("q").outputNodes().equals(List.of("n1"));
             });
 

@@ -1,21 +1,20 @@
 package org.australis.simulation;
 
-
-import org.australis.transport.Endpoints;
-import org.australis.protocol.security.BearerToken;
-import org.australis.client.admin.AdminClient;
-import org.australis.protocol.security.Principal;
-import org.australis.protocol.security.Role;
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.testkit.SimulatedProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryOwner;
+import org.australis.client.admin.AdminClient;
+import org.australis.protocol.security.BearerToken;
+import org.australis.protocol.security.Principal;
 import org.australis.protocol.security.QueryGrant;
+import org.australis.protocol.security.Role;
+import org.australis.testkit.SimulatedProcess;
+import org.australis.transport.Endpoints;
 import org.junit.jupiter.api.Test;
 
 /** The statements of tokens with the role query. */
@@ -37,7 +36,10 @@ class OwnedQueryTest {
         script.waitUntilStable(reader, 3);
         assertThat(reader.formatStableValues()).containsExactly("[0.0]", "[1.0]", "[-2.0]");
 
-        assertRefused(ann, "CREATE QUERY ann_b AS SELECT * FROM readings; CREATE QUERY ann_c AS SELECT * FROM readings", "limit of 2 queries");
+        assertRefused(
+                ann,
+                "CREATE QUERY ann_b AS SELECT * FROM readings; CREATE QUERY ann_c AS SELECT * FROM readings",
+                "limit of 2 queries");
         executeSql(ann, "DROP QUERY ann_b");
         assertRefused(ann, "CREATE QUERY ann_c AS SELECT * FROM readings", "limit of 2 queries");
         executeSql(ann, "DROP QUERY ann_b PURGE; CREATE QUERY ann_c AS SELECT * FROM readings");
@@ -78,7 +80,9 @@ class OwnedQueryTest {
     void ownedQueryBlocksNoChangeOfAViewOrTable() {
         cluster.executeSql("CREATE VIEW clean AS SELECT ts, amount FROM readings;"
                 + "CREATE TABLE labels (ts TIMESTAMP(6) NOT NULL)");
-        executeSql(ann, "CREATE QUERY ann_a WITH (start = 'earliest') AS SELECT amount FROM clean; CREATE QUERY ann_b AS SELECT * FROM labels");
+        executeSql(
+                ann,
+                "CREATE QUERY ann_a WITH (start = 'earliest') AS SELECT amount FROM clean; CREATE QUERY ann_b AS SELECT * FROM labels");
         RecordReader reader = script.subscribe("ann_a", BEGINNING);
 
         cluster.executeSql("CREATE OR REPLACE VIEW clean AS SELECT ts FROM readings; DROP VIEW clean");
@@ -92,7 +96,8 @@ class OwnedQueryTest {
 
     @Test
     void queryBeyondItsMemoryLimitFailsAndHoldsNoInput() {
-        String select = " WITH (start = 'earliest') AS SELECT amount, COUNT(*) AS row_count" + ScriptedCluster.TUMBLING_WINDOWS + ", amount";
+        String select = " WITH (start = 'earliest') AS SELECT amount, COUNT(*) AS row_count"
+                + ScriptedCluster.TUMBLING_WINDOWS + ", amount";
         executeSql(ann, "CREATE QUERY ann_a" + select);
         cluster.executeSql("CREATE QUERY official" + select);
         RecordReader ownedReader = script.subscribe("ann_a", BEGINNING);

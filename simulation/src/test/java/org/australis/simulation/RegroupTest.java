@@ -1,16 +1,17 @@
 package org.australis.simulation;
 
-import java.util.List;
-import org.australis.simulation.workload.QuerySpec;
-import java.util.Map;
-import org.australis.catalog.metadata.DisplacementEntry;
-import org.junit.jupiter.api.Test;
-import org.australis.core.config.NodeRole;
-import org.australis.core.config.ClusterConfig;
-import org.australis.simulation.workload.QueryTemplate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import org.australis.catalog.metadata.DisplacementEntry;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.config.NodeRole;
+import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
+import org.junit.jupiter.api.Test;
 
 class RegroupTest {
     private static final QuerySpec PINNED = QuerySpec.of(QueryTemplate.HOP, "regions = 'r1,r2'");
@@ -26,10 +27,19 @@ class RegroupTest {
 
     @Test
     void queriesMoveToNodesThatJoinedWithoutARestartOfTheOthers() {
-        List<String> oldNodes = cluster.getConfig().nodes().stream().map(ClusterConfig.Node::name).toList();
+        List<String> oldNodes = cluster.getConfig().nodes().stream()
+                .map(ClusterConfig.Node::name)
+                .toList();
         List<String> newNodes = List.of("r2-n2", "r3-n2");
-        ClusterConfig grown = new Topology(3, 2, 1).createConfig().mapNodes(node -> node.withRoles(newNodes.contains(node.name()) ? NodeRole.QUERY : NodeRole.INGEST));
-        cluster.setConfig(new ClusterConfig(grown.nodes().stream().filter(node -> !node.name().equals("r1-n2")).toList(), grown.catalogVoters(), Map.of()));
+        ClusterConfig grown = new Topology(3, 2, 1)
+                .createConfig()
+                .mapNodes(node -> node.withRoles(newNodes.contains(node.name()) ? NodeRole.QUERY : NodeRole.INGEST));
+        cluster.setConfig(new ClusterConfig(
+                grown.nodes().stream()
+                        .filter(node -> !node.name().equals("r1-n2"))
+                        .toList(),
+                grown.catalogVoters(),
+                Map.of()));
         oldNodes.forEach(node -> cluster.getEndpoint(node).messenger().adoptNodes(cluster.getConfig()));
         newNodes.forEach(cluster::startNode);
         simulation.runFor(2 * SECOND);

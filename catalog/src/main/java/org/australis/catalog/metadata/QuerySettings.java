@@ -1,7 +1,9 @@
 package org.australis.catalog.metadata;
 
 import java.util.Map;
+import java.util.Objects;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.FallbackMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,21 +16,30 @@ import org.jspecify.annotations.Nullable;
  * @param owner null if an administrator has created the query
  */
 public record QuerySettings(
-        long maxDelayNanos, long retentionNanos, @Nullable Map<String, String> declaredOptions, @Nullable QueryOwner owner) {
+        long maxDelayNanos,
+        long retentionNanos,
+        FallbackMode fallback,
+        @Nullable Map<String, String> declaredOptions,
+        @Nullable QueryOwner owner) {
+    public QuerySettings {
+        fallback = Objects.requireNonNullElse(fallback, FallbackMode.SPLIT);
+    }
+
     /** Returns the settings of a query that declares only {@code max_delay}. */
     public static QuerySettings ofMaxDelay(long maxDelayNanos) {
-        return new QuerySettings(maxDelayNanos, Timestamps.END, Map.of("max_delay", maxDelayNanos + "ns"), null);
+        return new QuerySettings(
+                maxDelayNanos, Timestamps.END, FallbackMode.SPLIT, Map.of("max_delay", maxDelayNanos + "ns"), null);
     }
 
     public QuerySettings withDeclaredOptions(@Nullable Map<String, String> nextOptions) {
-        return new QuerySettings(maxDelayNanos, retentionNanos, nextOptions, owner);
+        return new QuerySettings(maxDelayNanos, retentionNanos, fallback, nextOptions, owner);
     }
 
     public QuerySettings withOwner(@Nullable QueryOwner nextOwner) {
-        return new QuerySettings(maxDelayNanos, retentionNanos, declaredOptions, nextOwner);
+        return new QuerySettings(maxDelayNanos, retentionNanos, fallback, declaredOptions, nextOwner);
     }
 
     QuerySettings withUnlimitedRetention() {
-        return new QuerySettings(maxDelayNanos, Timestamps.END, declaredOptions, owner);
+        return new QuerySettings(maxDelayNanos, Timestamps.END, fallback, declaredOptions, owner);
     }
 }

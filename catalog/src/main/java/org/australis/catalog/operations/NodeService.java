@@ -1,6 +1,5 @@
 package org.australis.catalog.operations;
 
-import org.australis.catalog.placement.RegroupPlanner;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +18,7 @@ import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.placement.NodeProbe;
 import org.australis.catalog.placement.PlacedFragment;
+import org.australis.catalog.placement.RegroupPlanner;
 import org.australis.catalog.raft.CatalogVoter;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
@@ -76,24 +76,28 @@ public final class NodeService {
     private CompletableFuture<NodeMethods.RegroupResponse> regroupQueries(Caller caller) {
         ClusterConfig config = endpoint.config();
         return new NodeProbe(endpoint)
-                .findFailedNodes(config.nodes().stream().map(ClusterConfig.Node::name).toList())
+                .findFailedNodes(
+                        config.nodes().stream().map(ClusterConfig.Node::name).toList())
                 .thenCompose(failedNodes -> synchronizeCatalog().thenCompose(snapshot -> {
-                    endpoint.authenticator().requireValidToken(caller.principal().tokenHash());
+                    endpoint.authenticator()
+                            .requireValidToken(caller.principal().tokenHash());
                     return endpoint.scheduler().offload(() -> new RegroupPlanner(config, snapshot, failedNodes));
                 }))
                 .thenCompose(planner -> {
                     Transaction transaction = planner.createTransaction();
                     return (transaction == null
                                     ? CompletableFuture.completedFuture(true)
-                                    : caller.check().requireWaiting().thenCompose(_ -> catalog.commitTransaction(transaction)))
+                                    : caller.check()
+                                            .requireWaiting()
+                                            .thenCompose(_ -> catalog.commitTransaction(transaction)))
                             .thenApply(_ -> new NodeMethods.RegroupResponse(planner.listPendingQueries()));
                 });
     }
 
     private CompletableFuture<NodeMethods.VoterResponse> forceVote(NodeMethods.VoterRequest request) {
         if (!endpoint.config().catalogVoters().contains(request.node())) {
-            throw AustralisException.invalid(
-                    "node '" + request.node() + "' is not one of the catalog voters " + endpoint.config().catalogVoters());
+            throw AustralisException.invalid("node '" + request.node() + "' is not one of the catalog voters "
+                    + endpoint.config().catalogVoters());
         }
         if (voter == null || !request.node().equals(endpoint.name())) {
             return endpoint.rpc().call(request.node(), NodeMethods.FORCE_VOTE, request, NodeProbe.TIMEOUT_NANOS);

@@ -1,23 +1,23 @@
 package org.australis.catalog.placement;
 
-import org.australis.catalog.metadata.QueryFailures;
 import java.util.ArrayList;
-import org.australis.catalog.metadata.ReplacementEntry;
-import java.util.Set;
-import org.australis.core.time.Timestamps;
-import java.util.List;
-import org.australis.catalog.metadata.DisplacementEntry;
-import java.util.Map;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.DisplacementEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
-import java.util.Optional;
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.Transaction;
-import java.util.HashMap;
-import org.australis.catalog.CatalogSnapshot;
-import org.jspecify.annotations.Nullable;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Placement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The next moves towards the placement that the queries of one fragment would get if they were created again, in their order. That
@@ -42,14 +42,23 @@ public final class RegroupPlanner {
         this.config = config;
         this.snapshot = snapshot;
         this.unreachableNodes = unreachableNodes;
-        replacements = new ReplacementPlanner(config, snapshot, new ReplacementPlanner.ProbeResult(Set.of(), List.of(), Set.of(), Set.of()));
+        replacements = new ReplacementPlanner(
+                config, snapshot, new ReplacementPlanner.ProbeResult(Set.of(), List.of(), Set.of(), Set.of()));
         snapshot.list(ReplacementEntry.KIND).forEach(entry -> moveCountsByNode.merge(entry.newNode(), 1, Integer::sum));
         List<QueryEntry> queries = snapshot.list(QueryEntry.KIND);
         QueryPlacer placer = new QueryPlacer(
                 config,
-                snapshot.retainEntries(QueryEntry.KIND, queries.stream().filter(query -> !canMove(query)).map(QueryEntry::name).toList()),
+                snapshot.retainEntries(
+                        QueryEntry.KIND,
+                        queries.stream()
+                                .filter(query -> !canMove(query))
+                                .map(QueryEntry::name)
+                                .toList()),
                 unreachableNodes);
-        queries.stream().filter(this::canMove).sorted(Comparator.comparingLong(QueryEntry::id)).forEach(query -> planMove(query, placer));
+        queries.stream()
+                .filter(this::canMove)
+                .sorted(Comparator.comparingLong(QueryEntry::id))
+                .forEach(query -> planMove(query, placer));
     }
 
     /** Returns the queries that are not on their target nodes. */
@@ -71,16 +80,21 @@ public final class RegroupPlanner {
     }
 
     private void planMove(QueryEntry query, QueryPlacer placer) {
-        ReplacementEntry replacement = snapshot.find(ReplacementEntry.KIND, ReplacementEntry.formatName(query.id(), 0, 0));
+        ReplacementEntry replacement =
+                snapshot.find(ReplacementEntry.KIND, ReplacementEntry.formatName(query.id(), 0, 0));
         List<String> replicas = query.listOutputNodes().stream()
                 .filter(node -> replacement == null || !node.equals(replacement.newNode()))
                 .toList();
         List<String> targets = findTargets(query, replicas, placer);
-        Optional<String> newNode = targets.stream().filter(node -> !replicas.contains(node) && !unreachableNodes.contains(node)).findFirst();
+        Optional<String> newNode = targets.stream()
+                .filter(node -> !replicas.contains(node) && !unreachableNodes.contains(node))
+                .findFirst();
         if (replacement != null || newNode.isPresent()) {
             pendingQueries.add(query.name());
         }
-        if (replacement == null && newNode.isPresent() && moveCountsByNode.merge(newNode.get(), 1, Integer::sum) <= MAX_MOVES_PER_NODE) {
+        if (replacement == null
+                && newNode.isPresent()
+                && moveCountsByNode.merge(newNode.get(), 1, Integer::sum) <= MAX_MOVES_PER_NODE) {
             // Two replicas should not share a region even between two moves.
             String oldNode = new Candidates<>(replicas)
                     .preferMatching(node -> !targets.contains(node))
@@ -100,11 +114,16 @@ public final class RegroupPlanner {
             QueryEntry.StageAssignment stage = placer.placeQuery(
                             query.plan(),
                             new PlacementOptions(query.maxDelayNanos(), replicas.size(), regions, Placement.FUSED),
-                            query.plan().scans().stream().map(scan -> ScanStreams.resolve(scan, snapshot)).toList())
+                            query.plan().scans().stream()
+                                    .map(scan -> ScanStreams.resolve(scan, snapshot))
+                                    .toList())
                     .stages()
                     .getFirst();
-            long minDeadlineNanos = query.stages().getFirst().deadlineNanos() - query.maxDelayNanos() / DEADLINE_TOLERANCE_DIVISOR;
-            return stage.deadlineNanos() >= minDeadlineNanos ? stage.replicasByPartition().getFirst() : replicas;
+            long minDeadlineNanos =
+                    query.stages().getFirst().deadlineNanos() - query.maxDelayNanos() / DEADLINE_TOLERANCE_DIVISOR;
+            return stage.deadlineNanos() >= minDeadlineNanos
+                    ? stage.replicasByPartition().getFirst()
+                    : replicas;
         } catch (AustralisException _) {
             // The bound cannot be met, or a region has been removed.
             return replicas;
@@ -112,7 +131,9 @@ public final class RegroupPlanner {
     }
 
     private String findHomeRegion(QueryEntry query, String node) {
-        DisplacementEntry displacement = snapshot.find(DisplacementEntry.KIND, DisplacementEntry.formatName(ReplacementEntry.formatName(query.id(), 0, 0), node));
+        DisplacementEntry displacement = snapshot.find(
+                DisplacementEntry.KIND,
+                DisplacementEntry.formatName(ReplacementEntry.formatName(query.id(), 0, 0), node));
         return displacement == null ? config.findRegion(node) : displacement.homeRegion();
     }
 }

@@ -132,8 +132,10 @@ final class ReplacementPlanner {
     /** Begins to move a replica of a query with one fragment, and makes the region of {@code newNode} its home. */
     void startPermanentMove(QueryEntry query, String oldNode, String newNode) {
         if (startReplacement(query, 0, 0, oldNode, List.of(newNode), true)) {
-            DisplacementEntry home = new DisplacementEntry(query.name(), query.id(), 0, 0, oldNode, config.findRegion(newNode));
-            if (!home.homeRegion().equals(config.findRegion(oldNode)) || snapshot.find(DisplacementEntry.KIND, home.toName()) != null) {
+            DisplacementEntry home =
+                    new DisplacementEntry(query.name(), query.id(), 0, 0, oldNode, config.findRegion(newNode));
+            if (!home.homeRegion().equals(config.findRegion(oldNode))
+                    || snapshot.find(DisplacementEntry.KIND, home.toName()) != null) {
                 transaction.put(DisplacementEntry.KIND, home.toName(), home);
             }
         }

@@ -1,6 +1,5 @@
 package org.australis.catalog.security;
 
-import org.australis.protocol.security.QueryGrant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +12,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.value.Values;
 import org.australis.protocol.security.BearerToken;
 import org.australis.protocol.security.Principal;
+import org.australis.protocol.security.QueryGrant;
 import org.australis.protocol.security.Role;
 
 /**
@@ -119,13 +119,16 @@ record TokensEntry(List<Principal> tokens, List<String> adoptedHashes) {
     private static void validateGrant(Principal token) {
         QueryGrant grant = token.grant();
         if ((grant != null) != (token.role() == Role.QUERY)) {
-            throw AustralisException.invalid("a token has tables and query limits if and only if its role is query, but the role is " + token.role().formatName());
+            throw AustralisException.invalid(
+                    "a token has tables and query limits if and only if its role is query, but the role is "
+                            + token.role().formatName());
         }
         if (grant != null) {
             grant.validateLimits();
             if (!QUERY_TOKEN_NAME.matcher(token.name()).matches()) {
-                throw AustralisException.invalid("the name of the query token is " + Values.quoteText(token.name())
-                        + "; expected a lower-case letter and up to 31 lower-case letters or digits, since it begins the names of its queries");
+                throw AustralisException.invalid(
+                        "the name of the query token is " + Values.quoteText(token.name())
+                                + "; expected a lower-case letter and up to 31 lower-case letters or digits, since it begins the names of its queries");
             }
         }
     }
@@ -138,7 +141,8 @@ record TokensEntry(List<Principal> tokens, List<String> adoptedHashes) {
         if (!BearerToken.isValidHash(token.tokenHash())) {
             throw AustralisException.invalid("the token hash is not 64 hexadecimal digits");
         }
-        if (!List.of(Role.ADMIN, Role.READ, Role.READ_TABLES, Role.QUERY, Role.INGEST).contains(token.role())) {
+        if (!List.of(Role.ADMIN, Role.READ, Role.READ_TABLES, Role.QUERY, Role.INGEST)
+                .contains(token.role())) {
             throw AustralisException.invalid("the role of a token is admin, read, read_tables, query or ingest");
         }
         validateGrant(token);

@@ -67,7 +67,9 @@ public record ClusterConfig(List<Node> nodes, List<String> catalogVoters, Map<St
         List<String> regions = listRegions();
         Map<String, Node> nodesByName = new LinkedHashMap<>();
         later.nodes.stream()
-                .filter(node -> hasNode(node.name()) ? findRegion(node.name()).equals(node.region()) : regions.contains(node.region()))
+                .filter(node -> hasNode(node.name())
+                        ? findRegion(node.name()).equals(node.region())
+                        : regions.contains(node.region()))
                 .forEach(node -> nodesByName.put(node.name(), node));
         nodes.forEach(node -> nodesByName.putIfAbsent(node.name(), node));
         return new ClusterConfig(List.copyOf(nodesByName.values()), catalogVoters, socksPorts);

@@ -1,7 +1,5 @@
 package org.australis.dataflow.chain;
 
-import org.australis.dataflow.step.QueryLoad;
-import org.australis.dataflow.step.CpuShares;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -10,8 +8,10 @@ import java.util.function.Supplier;
 import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.stage.BufferedPipeline;
 import org.australis.dataflow.step.Bucket;
+import org.australis.dataflow.step.CpuShares;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.QueryLoad;
 import org.australis.dataflow.step.StepCostEstimator;
 import org.australis.dataflow.step.StepResources;
 import org.australis.dataflow.step.WorkMeter;
@@ -69,7 +69,12 @@ final class ChunkRunner {
                     }
                     runningPipeline = null;
                     cost.recordStep(rowCount, chunk.orElseThrow().durationNanos());
-                    resources.shares().recordStep(program.costMeter().getQueryLoad(), requestNanos, chunk.orElseThrow().durationNanos());
+                    resources
+                            .shares()
+                            .recordStep(
+                                    program.costMeter().getQueryLoad(),
+                                    requestNanos,
+                                    chunk.orElseThrow().durationNanos());
                     program.costMeter()
                             .recordChunk(
                                     continuesScanSteps ? 0 : rowCount,

@@ -1,7 +1,5 @@
 package org.australis.dataflow.deployment;
 
-import org.australis.catalog.metadata.QueryOwner;
-import org.australis.dataflow.step.QueryLoad;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +14,7 @@ import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.QueryOwner;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
@@ -30,6 +29,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.step.CostMeter;
 import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.QueryLoad;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
@@ -351,8 +351,8 @@ public final class DeployedQuery {
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {
         try {
-            PipelineOptions options = new PipelineOptions(
-                    entry.start(), loadReferenceTables(), computeQuotaBytes(), isStateScarce);
+            PipelineOptions options =
+                    new PipelineOptions(entry.start(), loadReferenceTables(), computeQuotaBytes(), isStateScarce);
             return step.scan()
                     ? PipelineCompiler.compileScan(entry.plan(), step.index(), options)
                     : PipelineCompiler.compile(getStep(step).root(), options);

@@ -1,7 +1,5 @@
 package org.australis.dataflow.head;
 
-import org.jspecify.annotations.Nullable;
-import org.australis.engine.ScanPartitioner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -11,8 +9,10 @@ import org.australis.dataflow.chain.PlanFragment;
 import org.australis.dataflow.chain.PlanGraph;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.step.FragmentProgram;
+import org.australis.engine.ScanPartitioner;
 import org.australis.engine.plan.OutputGrid;
 import org.australis.engine.plan.QueryPlan;
+import org.jspecify.annotations.Nullable;
 
 /** The scans that the lanes of a head run, by port, and the stage that they run or omit.  */
 final class HeadProgram {
@@ -25,7 +25,13 @@ final class HeadProgram {
      * @param lookback how far back its table rows can affect the output, or {@code Timestamps.END}
      * @param partitioner selects its input, or is null if it reads all rows and its output is partitioned
      */
-    record Scan(int index, FragmentProgram program, TimeGrid grid, int stagePort, long lookback, @Nullable ScanPartitioner partitioner) {}
+    record Scan(
+            int index,
+            FragmentProgram program,
+            TimeGrid grid,
+            int stagePort,
+            long lookback,
+            @Nullable ScanPartitioner partitioner) {}
 
     private final FragmentProgram stage;
     private final int partition;
@@ -60,11 +66,13 @@ final class HeadProgram {
     }
 
     /** A tree needs the scan's output for all partitions. It computes that again from the buffered rows, so they must cover the scan's state. */
-    private static @Nullable ScanPartitioner createPartitioner(DeployedQuery query, PlanFragment fragment, int scanIndex) {
+    private static @Nullable ScanPartitioner createPartitioner(
+            DeployedQuery query, PlanFragment fragment, int scanIndex) {
         QueryPlan.Scan scan = query.getScan(scanIndex);
         return scan.lookback() > LaneSet.HORIZON / 2
                 ? null
-                : ScanPartitioner.tryCreate(scan, query.getStage(fragment.stage()).partitionCount(), fragment.partition());
+                : ScanPartitioner.tryCreate(
+                        scan, query.getStage(fragment.stage()).partitionCount(), fragment.partition());
     }
 
     /** Returns a program that runs all scans, and emits their output for the stages of {@code graph}. */
@@ -74,7 +82,12 @@ final class HeadProgram {
                 partition,
                 scans.stream()
                         .map(scan -> new Scan(
-                                scan.index(), scan.program(), scan.grid(), -1, graph.computeLookback(scan.index()), null))
+                                scan.index(),
+                                scan.program(),
+                                scan.grid(),
+                                -1,
+                                graph.computeLookback(scan.index()),
+                                null))
                         .toList(),
                 false);
     }

@@ -1,6 +1,5 @@
 package org.australis.dataflow.head;
 
-import org.australis.engine.ScanPartitioner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -14,6 +13,7 @@ import org.australis.dataflow.step.Bucket;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
+import org.australis.engine.ScanPartitioner;
 import org.australis.engine.StateFootprint;
 import org.australis.engine.plan.QueryPlan;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package org.australis.dataflow.head;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,12 @@ final class ScanInputs {
     /** Makes {@link #findCoverage} ignore each port before its entry of {@code starts}, and report trimmed input as unavailable. */
     void limitHistory(List<Long> starts) {
         historyStarts = starts;
+    }
+
+    /** Makes {@link #findCoverage} report the input before {@code time} as unavailable, except for the versions of a temporal join. */
+    void excludeEventsBefore(long time) {
+        limitHistory(Collections.nCopies(readers.size(), Timestamps.BEGINNING));
+        Arrays.setAll(trimmedEnds, port -> versionPorts.get(port) ? Timestamps.BEGINNING : time);
     }
 
     List<Long> getHistoryStarts() {

@@ -1,6 +1,5 @@
 package org.australis.dataflow.head;
 
-import org.australis.dataflow.step.QueryLoad;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,6 +14,7 @@ import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.LoopBudget;
+import org.australis.dataflow.step.QueryLoad;
 import org.australis.dataflow.step.StepCostEstimator;
 import org.australis.dataflow.step.StepResources;
 import org.australis.dataflow.step.WorkerSlots;

@@ -1,7 +1,8 @@
 package org.australis.dataflow.step;
 
-import org.australis.core.time.Timestamps;
 import org.australis.core.io.Clock;
+import org.australis.core.time.Timestamps;
+
 /**
  * Shares the cores of a saturated node among its queries. Steps normally run in the order of their deadlines, which gives all time to
  * the query that is furthest behind. While steps wait for cores, they run in the order of their queries' recent use instead. A query
@@ -46,7 +47,8 @@ public final class CpuShares {
         long nowNanos = clock.monotonicNanos();
         load.getCores().addWork(durationNanos, nowNanos);
         totalCores.addWork(durationNanos, nowNanos);
-        if (nowNanos - requestNanos - durationNanos > MAX_WAIT_NANOS && totalCores.computeRate(nowNanos) >= MIN_SATURATED_CORES) {
+        if (nowNanos - requestNanos - durationNanos > MAX_WAIT_NANOS
+                && totalCores.computeRate(nowNanos) >= MIN_SATURATED_CORES) {
             saturationEndNanos = nowNanos + SATURATION_NANOS;
         }
         long currentPeriod = Math.floorDiv(nowNanos, PERIOD_NANOS);
@@ -67,7 +69,8 @@ public final class CpuShares {
             return deadlineNanos;
         }
         long penaltyNanos = (long) Math.min(MAX_PENALTY_NANOS, PENALTY_NANOS_PER_CORE * computeCores(load));
-        return Timestamps.add(Math.max(deadlineNanos, Timestamps.add(clock.monotonicNanos(), load.getMaxDelayNanos())), penaltyNanos);
+        return Timestamps.add(
+                Math.max(deadlineNanos, Timestamps.add(clock.monotonicNanos(), load.getMaxDelayNanos())), penaltyNanos);
     }
 
     /**
@@ -77,7 +80,8 @@ public final class CpuShares {
     public boolean checkAboveShare(QueryLoad load, long estimatedNanos) {
         load.isAboveShare = isSaturated()
                 && estimatedNanos >= MIN_DEPRIORITIZED_NANOS
-                && (computeCores(load) + DecayingRate.computeIncrease(estimatedNanos)) * Math.max(queryCount, previousQueryCount)
+                && (computeCores(load) + DecayingRate.computeIncrease(estimatedNanos))
+                                * Math.max(queryCount, previousQueryCount)
                         > SHARE_TOLERANCE * totalCores.computeRate(clock.monotonicNanos());
         return load.isAboveShare;
     }

@@ -1,6 +1,7 @@
 package org.australis.dataflow.step;
 
 import org.australis.core.time.Timestamps;
+
 /** The mean number of threads that were recently busy with some work. Older work has exponentially less weight. */
 final class DecayingRate {
     private static final double TIME_CONSTANT_NANOS = 2.0 * Timestamps.SECOND;

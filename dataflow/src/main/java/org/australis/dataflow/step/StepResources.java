@@ -1,7 +1,7 @@
 package org.australis.dataflow.step;
 
-import org.australis.core.io.Clock;
 import org.australis.core.io.Capacities;
+import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.io.HeapBudget;
 import org.australis.core.io.Scheduler;
@@ -27,11 +27,15 @@ public record StepResources(
                 new WorkerSlots(scheduler, heap, WorkerSlots.Kind.LIVE, countSlots(scheduler, capacities)),
                 new WorkerSlots(scheduler, heap, WorkerSlots.Kind.BACKGROUND, countSlots(scheduler, capacities)),
                 // The other cores are left to the event loop and to the steps of the other queries.
-                new WorkerSlots(scheduler, heap, WorkerSlots.Kind.BACKGROUND, Math.clamp(scheduler.getCoreCount() / 2, 2, countSlots(scheduler, capacities))),
+                new WorkerSlots(
+                        scheduler,
+                        heap,
+                        WorkerSlots.Kind.BACKGROUND,
+                        Math.clamp(scheduler.getCoreCount() / 2, 2, countSlots(scheduler, capacities))),
                 new WorkerSlots(scheduler, heap, WorkerSlots.Kind.LARGE_OUTPUT, 1),
                 new WorkMeter(),
                 new LaneMemory(heap),
- new CpuShares(clock));
+                new CpuShares(clock));
     }
 
     private static int countSlots(Scheduler scheduler, Capacities capacities) {

@@ -1,16 +1,17 @@
 package org.australis.dataflow.step;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.australis.core.io.Clock;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One core runs the step with the lowest order. Each query gets input every 100 ms, and a step takes one such input. */
 class CpuSharesTest implements Clock {
@@ -57,7 +58,8 @@ class CpuSharesTest implements Clock {
 
         assertThat(light.maxLagNanos).isLessThan(DEADLINE_NANOS);
         assertThat(shares.checkAboveShare(light.load, light.stepNanos)).isFalse();
-        assertThat(queries.subList(1, queries.size())).allMatch(query -> query.maxLagNanos > 30 * SECOND && query.maxLagNanos < 55 * SECOND);
+        assertThat(queries.subList(1, queries.size()))
+                .allMatch(query -> query.maxLagNanos > 30 * SECOND && query.maxLagNanos < 55 * SECOND);
 
         queries.forEach(query -> query.stepNanos = MILLISECOND / 5);
         runUntil(queries, 100 * SECOND);

@@ -1,6 +1,5 @@
 package org.australis.node.admin;
 
-import org.australis.protocol.security.Principal;
 import java.util.List;
 import java.util.Objects;
 import org.australis.catalog.CatalogKind;
@@ -19,6 +18,7 @@ import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.security.Principal;
 import org.australis.sql.QueryPlanner;
 import org.australis.sql.catalog.SqlCatalog;
 import org.jspecify.annotations.Nullable;

@@ -1,24 +1,22 @@
 package org.australis.node.admin;
 
-
-import org.australis.core.AustralisException;
-import org.jspecify.annotations.Nullable;
-import org.australis.catalog.metadata.QueryEntry;
-import org.australis.engine.plan.QueryPlan;
-import org.australis.protocol.security.Permission;
-import org.australis.sql.statement.Statement;
-import org.australis.protocol.security.Principal;
-import org.australis.catalog.CatalogSnapshot;
 import java.util.List;
 import java.util.Objects;
-import org.australis.sql.statement.Statement;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryOwner;
+import org.australis.core.AustralisException;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.security.Permission;
+import org.australis.protocol.security.Principal;
 import org.australis.protocol.security.QueryGrant;
+import org.australis.sql.statement.Statement;
+import org.jspecify.annotations.Nullable;
 
 /** The rules for the statements of a token with the role query. See docs/security.md. */
 final class OwnedQueries {
     /** The other options claim resources that all queries share, or delay their stable output. */
-    private static final List<String> PERMITTED_OPTIONS = List.of("key", "max_delay", "retention", "start");
+    private static final List<String> PERMITTED_OPTIONS = List.of("fallback", "key", "max_delay", "retention", "start");
 
     private static final int MAX_VERSION_COUNT = 1_000;
 
@@ -37,8 +35,10 @@ final class OwnedQueries {
             throw principal.createForbiddenError(operation + "; the names of its queries begin with " + prefix);
         }
         if (statement instanceof Statement.CreateQuery create
-                && !PERMITTED_OPTIONS.containsAll(create.options().declaredOptions().keySet())) {
-            throw principal.createForbiddenError(operation + "; its queries take only the options " + PERMITTED_OPTIONS);
+                && !PERMITTED_OPTIONS.containsAll(
+                        create.options().declaredOptions().keySet())) {
+            throw principal.createForbiddenError(
+                    operation + "; its queries take only the options " + PERMITTED_OPTIONS);
         }
     }
 
@@ -50,9 +50,11 @@ final class OwnedQueries {
         }
         for (Statement statement : statements) {
             requirePermitted(author, statement);
-            QueryEntry query = draft.getSnapshot().find(QueryEntry.KIND, Objects.requireNonNull(findQueryName(statement)));
+            QueryEntry query =
+                    draft.getSnapshot().find(QueryEntry.KIND, Objects.requireNonNull(findQueryName(statement)));
             if (query != null && !isOwnedBy(query, author)) {
-                throw author.createForbiddenError("the statement at " + statement.position() + "; it does not own query " + query.name());
+                throw author.createForbiddenError(
+                        "the statement at " + statement.position() + "; it does not own query " + query.name());
             }
         }
     }
@@ -71,12 +73,14 @@ final class OwnedQueries {
         if (existing == null && countQueries(snapshot, author) >= grant.maxQueryCount()) {
             throw new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,
-                    "token '" + author.name() + "' has reached its limit of " + grant.maxQueryCount() + " queries; drop one with PURGE");
+                    "token '" + author.name() + "' has reached its limit of " + grant.maxQueryCount()
+                            + " queries; drop one with PURGE");
         }
         if (existing != null && existing.listVersions(snapshot).size() >= MAX_VERSION_COUNT) {
             throw new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,
-                    "query " + name + " has reached the limit of " + MAX_VERSION_COUNT + " versions; drop it with PURGE");
+                    "query " + name + " has reached the limit of " + MAX_VERSION_COUNT
+                            + " versions; drop it with PURGE");
         }
         return new QueryOwner(author.name(), grant.maxCores(), grant.maxMemoryBytes());
     }

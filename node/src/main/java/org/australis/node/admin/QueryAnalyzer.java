@@ -18,8 +18,17 @@ import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 
 /** Answers EXPLAIN ANALYZE with the cost of each replica of a query. */
 record QueryAnalyzer(Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
-    private static final List<String> COLUMNS =
-            List.of("stage", "partition", "node", "state", "input_rows", "compute_ms", "state_bytes", "latency_ms", "query_cores", "priority");
+    private static final List<String> COLUMNS = List.of(
+            "stage",
+            "partition",
+            "node",
+            "state",
+            "input_rows",
+            "compute_ms",
+            "state_bytes",
+            "latency_ms",
+            "query_cores",
+            "priority");
 
     CompletableFuture<StatementResult> analyzeQuery(QueryEntry query) {
         Map<String, CompletableFuture<List<FragmentStatus>>> reportsByNode = new HashMap<>();

@@ -1,11 +1,11 @@
 package org.australis.node.admin;
 
-import org.australis.catalog.metadata.QueryOwner;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.QueryOwner;
 import org.australis.catalog.metadata.QuerySettings;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.VersionSpan;
@@ -120,7 +120,8 @@ final class QueryCreator {
     }
 
     static QuerySettings createSettings(QueryOptions options) {
-        return new QuerySettings(options.maxDelayNanos(), options.retentionNanos(), options.declaredOptions(), null);
+        return new QuerySettings(
+                options.maxDelayNanos(), options.retentionNanos(), options.fallback(), options.declaredOptions(), null);
     }
 
     /** Describes the query as it would be created now. */

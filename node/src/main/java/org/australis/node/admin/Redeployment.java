@@ -78,8 +78,10 @@ record Redeployment(CatalogDraft draft, ClusterConfig config) {
         if (hasFailedProducer(snapshot, existing) || !isUnchanged(statement, existing)) {
             return null;
         }
-        QueryEntry updated =
-                existing.withDefinition(statement.select().text(), QueryCreator.createSettings(statement.options()).withOwner(existing.settings().owner()));
+        QueryEntry updated = existing.withDefinition(
+                statement.select().text(),
+                QueryCreator.createSettings(statement.options())
+                        .withOwner(existing.settings().owner()));
         if (!updated.equals(existing)) {
             draft.putEntry(QueryEntry.KIND, existing.name(), updated);
         }

@@ -1,8 +1,8 @@
 package org.australis.node.admin;
 
-import java.util.TreeSet;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PlanCheckEntry;
@@ -183,8 +183,8 @@ final class SchemaEditor {
                             .anyMatch(scan -> scan.table().equals(name))) {
                 if (query.settings().owner() == null) {
                     throw new AustralisException(
-                        Code.CONFLICT,
-                        "query '" + query.resolveQueryName() + "' reads '" + name + "'; drop it with PURGE first");
+                            Code.CONFLICT,
+                            "query '" + query.resolveQueryName() + "' reads '" + name + "'; drop it with PURGE first");
                 }
                 ownedNames.add(query.resolveQueryName());
             }
@@ -194,7 +194,8 @@ final class SchemaEditor {
         draft.deleteEntry(TableIdentityEntry.KIND, name);
         draft.deleteEntry(ReferenceTableEntry.KIND, name);
         draft.releaseName(TableEntry.KIND, name, List.of());
-        return "dropped table " + name + (ownedNames.isEmpty() ? "" : "; purged the owned queries " + String.join(", ", ownedNames));
+        return "dropped table " + name
+                + (ownedNames.isEmpty() ? "" : "; purged the owned queries " + String.join(", ", ownedNames));
     }
 
     private void requireNoDependentView(String name) {

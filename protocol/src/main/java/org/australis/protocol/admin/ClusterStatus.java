@@ -149,6 +149,7 @@ public record ClusterStatus(
             List<Blocker> blockers,
             List<StageStatus> stages,
             List<FragmentStatus> fragments,
+            List<FallbackStatus> fallbackHeads,
             long scanErrorCount,
             String planProblem) {
         /** Returns the failed expression evaluations of its scans and stages. Of each fragment's replicas, one counts. */
@@ -172,6 +173,15 @@ public record ClusterStatus(
         }
     }
 
+    /** A running fallback head, which computes tentative output for subscribers that reach no chain. Its state is tentative or stalled. */
+    public record FallbackStatus(
+            long queryId,
+            String node,
+            FeedState state,
+            int subscriberCount,
+            long liveFrontier,
+            List<MissingInput> missing) {}
+
     /**
      * How far a correction has come.
      *
@@ -191,7 +201,11 @@ public record ClusterStatus(
      * @param deprioritized whether the node is saturated, and runs the query last because it uses more than its share
      */
     public record Cost(
-            long inputRowCount, long computeNanos, @Nullable Long latencyNanos, double queryCores, boolean deprioritized) {
+            long inputRowCount,
+            long computeNanos,
+            @Nullable Long latencyNanos,
+            double queryCores,
+            boolean deprioritized) {
         public Cost(long inputRowCount, long computeNanos, @Nullable Long latencyNanos) {
             this(inputRowCount, computeNanos, latencyNanos, 0, false);
         }

@@ -1,8 +1,8 @@
 package org.australis.protocol.security;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.australis.core.AustralisException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An authenticated caller.
@@ -12,7 +12,12 @@ import org.australis.core.AustralisException;
  * @param tokenHash empty unless it has presented a token
  * @param grant null unless the role is {@link Role#QUERY}
  */
-public record Principal(String name, Role role, List<String> sites, String tokenHash, @Nullable QueryGrant grant) {
+public record Principal(
+        String name,
+        Role role,
+        List<String> sites,
+        String tokenHash,
+        @Nullable QueryGrant grant) {
     public static final Principal ANONYMOUS = new Principal("anonymous", Role.ANONYMOUS, List.of(), "");
 
     public Principal(String name, Role role, List<String> sites, String tokenHash) {

@@ -1,6 +1,5 @@
 package org.australis.protocol.security;
 
-
 import java.util.List;
 import org.australis.core.AustralisException;
 
@@ -22,16 +21,19 @@ public record QueryGrant(List<String> tables, int maxQueryCount, double maxCores
         if (tables.isEmpty()
                 || tables.size() > MAX_TABLE_COUNT
                 || tables.stream().anyMatch(table -> table.isEmpty() || table.length() > MAX_TABLE_NAME_LENGTH)) {
-            throw AustralisException.invalid("a query token has 1 to " + MAX_TABLE_COUNT + " tables, whose names have 1 to " + MAX_TABLE_NAME_LENGTH + " characters");
+            throw AustralisException.invalid("a query token has 1 to " + MAX_TABLE_COUNT
+                    + " tables, whose names have 1 to " + MAX_TABLE_NAME_LENGTH + " characters");
         }
         if (maxQueryCount < 1) {
             throw AustralisException.invalid("the maximum query count is " + maxQueryCount + "; expected at least 1");
         }
         if (!Double.isFinite(maxCores) || maxCores < MIN_CORES) {
-            throw AustralisException.invalid("the maximum core count is " + maxCores + "; expected a finite value of at least " + MIN_CORES);
+            throw AustralisException.invalid(
+                    "the maximum core count is " + maxCores + "; expected a finite value of at least " + MIN_CORES);
         }
         if (maxMemoryBytes < MIN_MEMORY_BYTES) {
-            throw AustralisException.invalid("the maximum memory is " + maxMemoryBytes + " bytes; expected at least " + MIN_MEMORY_BYTES);
+            throw AustralisException.invalid(
+                    "the maximum memory is " + maxMemoryBytes + " bytes; expected at least " + MIN_MEMORY_BYTES);
         }
     }
 }

@@ -1,7 +1,7 @@
 package org.australis.transport.session;
 
-import org.australis.core.config.ClusterConfig;
 import java.util.function.Function;
+import org.australis.core.config.ClusterConfig;
 
 /** Opens and accepts sessions. */
 public interface Messenger {

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;

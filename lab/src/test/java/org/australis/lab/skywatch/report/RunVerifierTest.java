@@ -265,6 +265,7 @@ class RunVerifierTest {
                 Boundaries.ALIGNED,
                 cluster,
                 List.of(query),
+                RunOptions.SubscriberRegions.MAIN,
                 Duration.ZERO,
                 Duration.ofSeconds(10),
                 Duration.ofSeconds(5),
