@@ -63,6 +63,7 @@ class ProtocolAuthorizationTest extends AuthorizationFixture {
             Map.entry("backup_verify_session", "admin"),
             Map.entry("backup_close_session", "admin"),
             Map.entry("list_nodes", "admin read ingest"),
+            Map.entry("regroup_queries", "admin"),
             Map.entry("set_node_state", "admin"));
     private static final Map<Service, String> ROLES_BY_SERVICE = Map.of(
             Service.RPC,

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The rules for the statements of a token with the role query. See docs/security.md. */
 final class OwnedQueries {
     /** The other options claim resources that all queries share, or delay their stable output. */
-    private static final List<String> PERMITTED_OPTIONS = List.of("fallback", "key", "max_delay", "retention", "start");
+    private static final List<String> PERMITTED_OPTIONS = List.of("key", "max_delay", "retention", "start");
 
     private static final int MAX_VERSION_COUNT = 1_000;
 
