@@ -1,5 +1,6 @@
 package org.australis.engine.expression;
 
+import org.australis.core.batch.Column;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +18,9 @@ public final class AdaptiveFilter {
 
     /** A branch is cheaper if one outcome is rarer than this; see journal/expression-code-generation.md. */
     private static final double PREDICTABLE_RATE = 0.04;
+
+    /** With more candidates, a scan is as fast as an {@link IntervalIndex}. */
+    private static final double MAX_INDEXED_RATE = 0.2;
 
     private static final int[] NO_ROWS = {};
     private static final Comparator<Step> STEP_ORDER = Comparator.comparingDouble(Step::computeRank);
@@ -64,10 +68,14 @@ public final class AdaptiveFilter {
         RowPairs selection = new RowPairs(rows, NO_ROWS);
         Threshold threshold = steps[0].conjunct.threshold();
         int candidateCount = threshold == null ? -1 : ThresholdCache.findCandidates(threshold, batch, from, to, rows);
+        boolean isThresholdCached = candidateCount >= 0;
+        if (!isThresholdCached) {
+            candidateCount = findIndexedCandidates(steps[0], batch, from, to, rows);
+        }
         int count = candidateCount < 0
                 ? applyStep(steps[0], Kernel.Loop.RANGE, batch, batch, from, to, selection)
                 : applyStep(steps[0], Kernel.Loop.SELECTION, batch, batch, 0, candidateCount, selection);
-        if (threshold != null && candidateCount < 0 && count <= (to - from) / ThresholdCache.MIN_SELECTIVITY) {
+        if (threshold != null && !isThresholdCached && count <= (to - from) / ThresholdCache.MIN_SELECTIVITY) {
             ThresholdCache.storeRows(threshold, batch, from, to, rows, count);
         }
         steps[0].inputCount += to - from;
@@ -91,6 +99,16 @@ public final class AdaptiveFilter {
         int passCount = applySteps(0, Kernel.Loop.PAIRS, left, right, count, pairs);
         countInputRows(count);
         return passCount;
+    }
+
+    /** Writes a superset of the rows in {@code [from, to)} that pass {@code step} to {@code rows}, and returns their count or -1. */
+    private static int findIndexedCandidates(Step step, Batch batch, int from, int to, int[] rows) {
+        DoubleInterval interval = step.conjunct.interval();
+        if (interval == null || step.estimatePassRate() > MAX_INDEXED_RATE || !interval.canFilter(batch)) {
+            return -1;
+        }
+        IntervalIndex index = IntervalIndex.findIndex((Column.Doubles) batch.getColumn(interval.column()), from, to);
+        return index == null ? -1 : index.findCandidates(interval, rows);
     }
 
     private int applySteps(int firstStep, Kernel.Loop loop, Batch left, Batch right, int inputCount, RowPairs rows) {

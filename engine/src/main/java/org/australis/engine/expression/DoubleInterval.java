@@ -30,6 +30,11 @@ record DoubleInterval(int column, long firstRank, long lastRank) {
                 : new DoubleInterval(threshold.column(), 0, threshold.isStrict() ? firstEqualRank - 1 : lastEqualRank);
     }
 
+    static long computeRank(double value) {
+        long bits = Double.doubleToRawLongBits(value);
+        return (bits ^ (bits >> 63 >>> 1)) - NEGATIVE_INFINITY_KEY;
+    }
+
     /** Returns the values in both intervals, or null if there are none or the columns differ. */
     @Nullable
     DoubleInterval intersect(DoubleInterval other) {

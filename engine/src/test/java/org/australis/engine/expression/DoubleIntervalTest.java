@@ -6,6 +6,9 @@ import static org.australis.engine.expression.TestExpressions.createCondition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
@@ -34,6 +37,42 @@ class DoubleIntervalTest {
         Double.longBitsToDouble(-1)
     };
     private static final Expression COLUMN = new Expression.ColumnReference(0, DataType.DOUBLE);
+
+    @Test
+    void indexedBlockSelectsWhatTheInterpreterDoes() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 12; round++) {
+            double specialRate = round % 3 / 2.0;
+            DoubleSupplier generator = () -> random.nextDouble() < specialRate ? VALUES[random.nextInt(VALUES.length)] : random.nextInt(-200, 200) / 4.0;
+            double[] values = DoubleStream.generate(generator).limit(random.nextInt(400, 2_000)).toArray();
+            Column.Doubles column = new Column.Doubles(values, null);
+            Batch batch = new Batch(values.length, new long[values.length], new Column[] {column});
+            int from = random.nextInt(100);
+            int[] rows = new int[values.length];
+            IntervalIndex index = new IntervalIndex(values, from, values.length);
+            for (int query = 0; query < 2 * IntervalIndex.MIN_SCAN_COUNT; query++) {
+                double low = generator.getAsDouble();
+                Expression predicate = createCondition(
+                        ScalarFunction.AND,
+                        createCondition(ScalarFunction.GREATER_OR_EQUAL, COLUMN, low),
+                        createCondition(ScalarFunction.LESS_OR_EQUAL, COLUMN, low + random.nextInt(8)));
+                int[] expectedRows = IntStream.range(from, values.length)
+                        .filter(row -> Objects.equals(ReferenceInterpreter.evaluateExpression(predicate, List.of(values[row])), true))
+                        .toArray();
+                AdaptiveFilter filter = CompiledCondition.compilePredicate(predicate).createFilter(new ErrorCounter());
+                // The first scan measures the pass rate.
+                for (int scan = 0; scan < 4; scan++) {
+                    assertThat(Arrays.copyOf(rows, filter.selectRows(batch, from, values.length, rows))).as("%s", predicate).isEqualTo(expectedRows);
+                }
+            }
+            for (double value : values) {
+                long rank = DoubleInterval.computeRank(value);
+                int[] candidates = Arrays.copyOf(rows, index.findCandidates(new DoubleInterval(0, rank, rank), rows));
+                assertThat(IntStream.range(from, values.length)
+                        .allMatch(row -> DoubleInterval.computeRank(values[row]) != rank || Arrays.binarySearch(candidates, row) >= 0)).isTrue();
+            }
+        }
+    }
 
     @Test
     void everyPairOfBoundsSelectsWhatTheInterpreterDoes() {
