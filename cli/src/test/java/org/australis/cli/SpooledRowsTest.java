@@ -196,6 +196,24 @@ class SpooledRowsTest extends SingleNodeFixture {
     }
 
     @Test
+    void heldRowsAreRecognizedAfterAColumnIsAdded() throws Exception {
+        createTable("widened", 1);
+        startFollowing("widened", writeFile("1,1,10", "3,1,30", "3,1,31")).close();
+        runCommand("sql", "-e", "ALTER TABLE widened ADD COLUMN tag VARCHAR").assertSuccess();
+        String input = formatRows("3,1,30,a", "4,1,40,b").replace("ts,id,n", "ts,id,n,tag");
+        runWithInput(input, "ingest", "widened", "--from=boundary", "--on-overlap=repeat")
+                .assertSuccess();
+        runCommand("ingest", "widened", writeFile("5,1,50"), "--close").assertSuccess();
+
+        assertThat(readRecord("widened")).isEqualTo("1,11,10 1,11,30 1,11,31 1,11,40 1,11,50");
+        assertThat(runCommand("sql", "-e", "SELECT n, tag FROM widened ORDER BY n", "--format=csv")
+                        .assertSuccess()
+                        .output()
+                        .lines())
+                .containsExactly("n,tag", "10,", "30,a", "31,", "40,b", "50,");
+    }
+
+    @Test
     void aRestartKeepsTheRejectsOfStandardInput() {
         createTable("rejecting", 1);
         Path rejects = directory.resolve("rejects.jsonl");

@@ -65,13 +65,13 @@ public final class RowBuffer {
     /** Like {@link #appendRow}, and refuses a row whose time is before {@code boundary}. */
     void appendRowFrom(long boundary, @Nullable Object[] values) {
         int columnCount = table.schema().size();
-        if (values.length != columnCount) {
+        if (values.length < table.countInitialColumns() || values.length > columnCount) {
             throw AustralisException.invalid("the row has " + values.length + " values; table '" + table.name()
                     + "' has " + columnCount + " columns");
         }
         @Nullable Object[] converted = new Object[columnCount];
         long time = 0;
-        for (int index = 0; index < columnCount; index++) {
+        for (int index = 0; index < values.length; index++) {
             try {
                 converted[index] = Values.convertObject(inputTypes[index], values[index]);
                 if (index == table.timeColumn() && converted[index] instanceof Instant instant) {

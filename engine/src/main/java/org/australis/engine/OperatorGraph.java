@@ -3,6 +3,7 @@ package org.australis.engine;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.engine.operator.Operator;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param consumersByPort the consumers of each input port of the fragment
  * @param safeStepDuration the result of {@link OutputExpansion#findSafeStepDuration}
  * @param inputColumns the only columns that a scan reads of its table, or null for all
+ * @param tableSchema the columns that the table of a scan had when it was planned, or null for a stage
  */
 record OperatorGraph(
         List<Vertex> vertices,
@@ -23,7 +25,8 @@ record OperatorGraph(
         BooleanSupplier isStateScarce,
         long safeStepDuration,
         StateGrowth stateGrowth,
-        @Nullable List<Integer> inputColumns)
+        @Nullable List<Integer> inputColumns,
+        @Nullable Schema tableSchema)
         implements PipelineFactory {
     record Vertex(Supplier<Operator> factory, List<Edge> consumers) {}
 

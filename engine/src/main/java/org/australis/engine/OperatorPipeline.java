@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Capacities;
+import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -137,9 +138,10 @@ final class OperatorPipeline implements Pipeline {
             acquireOperators();
             hasAcceptedRows = true;
 
-            Batch rows = batch;
+            Schema tableSchema = graph.tableSchema();
+            Batch rows = tableSchema == null ? batch : PlannedRows.conformRows(batch, tableSchema);
             if (operators.length > 0 && operators[operators.length - 1] instanceof TableReader reader) {
-                rows = reader.takeRows(batch);
+                rows = reader.takeRows(rows);
                 checkMemoryQuota();
             }
             deliverBatch(rows, graph.consumersByPort().get(port));

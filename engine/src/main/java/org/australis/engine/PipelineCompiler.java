@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.schema.Schema;
 import org.australis.engine.aggregate.DeferredAggregateOperator;
 import org.australis.engine.aggregate.GroupAggregateOperator;
 import org.australis.engine.aggregate.GroupCondition;
@@ -79,10 +80,10 @@ public final class PipelineCompiler {
                             : DeferredAggregateOperator.compile(
                                     partial, condition, options.memoryQuotaBytes() / 4, factory));
         }
-        return compiler.buildGraph(root, ScanSelections.listColumns(root));
+        return compiler.buildGraph(root, plan.scans().get(scanIndex).findTableSchema());
     }
 
-    private OperatorGraph buildGraph(PlanNode root, @Nullable List<Integer> inputColumns) {
+    private OperatorGraph buildGraph(PlanNode root, @Nullable Schema tableSchema) {
         markRetainedNodes(root, true);
         compileNode(root).add(OperatorGraph.Edge.OUTPUT);
         return new OperatorGraph(
@@ -92,7 +93,8 @@ public final class PipelineCompiler {
                 options.isStateScarce(),
                 OutputExpansion.findSafeStepDuration(root),
                 StateGrowth.analyzePlan(root),
-                inputColumns);
+                tableSchema == null ? null : ScanSelections.listColumns(root),
+                tableSchema);
     }
 
     private void markRetainedNodes(PlanNode node, boolean isOutputRetained) {

@@ -78,13 +78,14 @@ final class HostedPartition implements Member.Listener {
         upgrader = new ChunkUpgrader(endpoint.environment(), store.getLog(), directory);
         member = new Member(endpoint, catalog, topology, epochGuard, transferMemory, store, directory, entry, this);
         sequencer = new Sequencer(member);
-        ClockGuard clockGuard = new ClockGuard(member, endpoint.environment().clock(), this::getClockSkew);
+        ClockGuard clockGuard = new ClockGuard(member, endpoint.environment().clock(), () -> clockSkew);
         gateway = new SourceGateway(endpoint.environment(), catalog, member, sequencer, clockGuard);
         coordinator = new StreamCoordinator(member, gateway, clockGuard::getRefusedTime);
         reconciler = new CatalogReconciler(endpoint, catalog, member);
         pauseFiller = new PauseFiller(endpoint, catalog, member);
         clockSkew = ClockSkew.fromTable(table);
         applyRetention(table);
+        adoptTable();
     }
 
     Member getMember() {
@@ -175,19 +176,15 @@ final class HostedPartition implements Member.Listener {
         }
     }
 
-    private ClockSkew getClockSkew() {
-        adoptTableOptions();
-        return clockSkew;
-    }
-
-    /** ALTER TABLE can change the options. */
-    private void adoptTableOptions() {
+    /** ALTER TABLE can add columns and change the options. */
+    void adoptTable() {
         String name = member.getEntry().id().table();
         long version = catalog.getSnapshot().getEntryVersion(TableEntry.KIND, name);
         if (version != tableVersion && version != 0) {
             tableVersion = version;
             TableDefinition table =
                     catalog.getSnapshot().get(TableEntry.KIND, name).definition();
+            store.applyTable(table);
             clockSkew = ClockSkew.fromTable(table);
             if (table.resolveRetentionNanos() != retentionNanos) {
                 applyRetention(table);
@@ -203,7 +200,6 @@ final class HostedPartition implements Member.Listener {
     }
 
     private void runMaintenance() {
-        adoptTableOptions();
         gateway.announceCommit(true);
         long expiredBefore = retentionHorizon.advanceHorizon(
                 store.getCommitted().computeCompleteTime(),

@@ -202,6 +202,7 @@ public final class IngestService implements LocalPartitions {
 
     private void learnEntries(CatalogSnapshot snapshot) {
         snapshot.list(PartitionEntry.KIND).forEach(this::learnEntry);
+        partitions.values().forEach(HostedPartition::adoptTable);
     }
 
     private PartitionEntry learnEntry(PartitionEntry entry) {

@@ -6,10 +6,10 @@ import org.australis.catalog.CatalogSnapshot;
 
 /**
  * The name of a purged query, or of a dropped table or view. It stays when the name is used again, so that a statement which
- * may be meant for the earlier object can be refused.
+ * may be meant for the earlier object can be refused. The earlier columns of a table count as released too.
  *
  * @param key the catalog key of the deleted entry, under which this one is stored
- * @param unconfirmedNodes the nodes that may have the purged record, and are not known to have stored the purge
+ * @param unconfirmedNodes the nodes that may serve the earlier object, and are not known to have stored its end
  */
 public record ReleasedNameEntry(String key, List<String> unconfirmedNodes) {
     public static final CatalogKind<ReleasedNameEntry> KIND =

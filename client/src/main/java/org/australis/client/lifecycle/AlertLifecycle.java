@@ -10,12 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.DividedBatchCodec;
 import org.australis.core.schema.AlertTiming;
+import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -58,6 +60,9 @@ public final class AlertLifecycle {
     /** Null if the key has no tolerance. */
     private @Nullable AlertMatcher matcher;
 
+    /** The number of columns of the rows, or 0 before the first one. */
+    private int columnCount;
+
     private long stableFrontier;
     private long idRetentionNanos = Timestamps.END;
 
@@ -76,6 +81,20 @@ public final class AlertLifecycle {
 
     /** Reads what {@link #writeState} wrote, up to the end of {@code reader}. */
     public static AlertLifecycle readState(WireReader reader) {
+        return readState(reader, UnaryOperator.identity());
+    }
+
+    /** Returns this lifecycle, or a copy whose rows have the columns of {@code schema}, to which a replacement of the query has appended some. */
+    public AlertLifecycle conformTo(Schema schema) {
+        if (columnCount == 0 || columnCount == schema.size()) {
+            return this;
+        }
+        WireWriter state = new WireWriter();
+        writeState(state);
+        return readState(new WireReader(state.toByteArray()), rows -> rows.conformTo(schema));
+    }
+
+    private static AlertLifecycle readState(WireReader reader, UnaryOperator<Batch> converter) {
         List<Integer> keyColumns = reader.readList(WireReader::readInt);
         long idRetentionNanos = EVICTION_BY_COUNT;
         if (keyColumns.equals(ID_RETENTION_MARKER)) {
@@ -90,22 +109,22 @@ public final class AlertLifecycle {
         WireReader openRows = lifecycle.skipRows(reader);
         lifecycle.matcher = reader.remaining() == 0 ? null : AlertMatcher.readState(reader);
         // The rows are in time order, so an alert ends with its latest one.
-        for (AlertRow row : lifecycle.readRows(tentativeRows)) {
+        for (AlertRow row : lifecycle.readRows(tentativeRows, converter)) {
             lifecycle.tentativeRows.addRow(row);
             if (!lifecycle.closedIds.isConfirmed(row.id())) {
                 lifecycle.openAlerts.put(row.id(), row);
             }
         }
-        for (AlertRow row : lifecycle.readRows(openRows)) {
+        for (AlertRow row : lifecycle.readRows(openRows, converter)) {
             lifecycle.openAlerts.put(row.id(), row);
             lifecycle.scheduleWithdrawalIfAbsent(row.id());
         }
         return lifecycle;
     }
 
-    private List<AlertRow> readRows(WireReader reader) {
+    private List<AlertRow> readRows(WireReader reader, UnaryOperator<Batch> converter) {
         List<AlertRow> rows = new ArrayList<>();
-        DividedBatchCodec.readParts(reader).forEach(part -> rows.addAll(identifyRows(part)));
+        DividedBatchCodec.readParts(reader).forEach(part -> rows.addAll(identifyRows(converter.apply(part))));
         return rows;
     }
 
@@ -138,6 +157,7 @@ public final class AlertLifecycle {
     }
 
     private List<AlertRow> identifyRows(Batch batch) {
+        columnCount = batch.isEmpty() ? columnCount : batch.columns().length;
         List<AlertRow> rows = AlertRow.listRows(batch, keyColumns);
         return matcher == null ? rows : matcher.assignIds(batch, rows);
     }

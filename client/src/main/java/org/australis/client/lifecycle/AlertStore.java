@@ -106,6 +106,10 @@ final class AlertStore implements AutoCloseable {
                     "the state file " + options.stateFile() + " belongs to another query ('" + query.name() + "', id "
                             + query.id() + "); use a new file for '" + description.name() + "', id "
                             + description.id());
+        } else if (query.schema().size() != description.schema().size() && pendingChanges.isEmpty()) {
+            query = description;
+            lifecycle = getLifecycle().conformTo(description.schema());
+            writeSnapshot();
         }
     }
 
@@ -266,13 +270,15 @@ final class AlertStore implements AutoCloseable {
 
     /** Ids increase, and a name has one query at a time, so only the id ranges of one query's versions overlap. */
     private static boolean areVersionsOfOneQuery(QueryDescription stored, QueryDescription current) {
+        int columnCount = Math.min(stored.schema().size(), current.schema().size());
         return Math.max(stored.firstId(), current.firstId()) <= Math.min(stored.id(), current.id())
-                && getSignature(stored).equals(getSignature(current));
+                && getSignature(stored, columnCount).equals(getSignature(current, columnCount));
     }
 
-    /** Omits nullability, which a replacement can remove. */
-    private static List<Object> getSignature(QueryDescription description) {
+    /** Omits nullability, which a replacement can remove, and the columns from {@code columnCount} on, which it can append. */
+    private static List<Object> getSignature(QueryDescription description, int columnCount) {
         List<String> columns = description.schema().fields().stream()
+                .limit(columnCount)
                 .map(field -> field.name() + " " + field.type())
                 .toList();
         return List.of(description.name(), columns, description.keyColumns(), description.keyTolerances());

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowOrder;
 import org.australis.core.io.Clock;
+import org.australis.core.schema.Schema;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
@@ -31,6 +32,7 @@ final class EventSequencer {
     private static final long CORRECTING_NANOS = Timestamps.SECOND;
 
     private final Clock clock;
+    private final Schema schema;
     private final Feed feed;
     private final VersionMerger merger;
     private final int stepRowCount;
@@ -53,9 +55,10 @@ final class EventSequencer {
     private long lastProgressNanos;
     private List<MissingInput> missing = List.of();
 
-    /** Creates a sequencer. {@code backlog} explains a stable segment that is delivered ahead of earlier ones. */
+    /** Creates a sequencer. {@code backlog} explains a stable segment that is delivered ahead of earlier ones. All rows get the columns of {@code schema}. */
     EventSequencer(
             Clock clock,
+            Schema schema,
             Feed feed,
             VersionMerger merger,
             long holdNanos,
@@ -67,6 +70,7 @@ final class EventSequencer {
         this.labelListener = labelListener;
         this.hasMemoryFor = hasMemoryFor;
         this.clock = clock;
+        this.schema = schema;
         this.feed = feed;
         this.merger = merger;
         stepRowCount = Math.ceilDiv(feed.getStepRowCount(), STEPS_PER_LANE_STEP);
@@ -243,7 +247,8 @@ final class EventSequencer {
     /** The encoded rows are freed before the caller copies the decoded ones. */
     private List<Batch> removeStableRows(long end) {
         List<Batch> parts = new ArrayList<>();
-        feed.read(stableFrontier, end).forEach(segment -> parts.addAll(segment.decodeParts()));
+        feed.read(stableFrontier, end)
+                .forEach(segment -> segment.decodeParts().forEach(part -> parts.add(part.conformTo(schema))));
         feed.trim(end);
         return parts;
     }
@@ -288,7 +293,7 @@ final class EventSequencer {
     }
 
     private QueryEvent.Version decodeVersion(Segment segment, boolean isOnlyVersion) {
-        Batch rows = segment.decodeRows();
+        Batch rows = segment.decodeRows().conformTo(schema);
         return new QueryEvent.Version(
                 isOnlyVersion ? sortIfSmall(rows) : RowOrder.sort(rows),
                 segment.isStable() ? List.of(backlog.withSince(stableFrontier)) : segment.missing());

@@ -11,6 +11,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
+import org.australis.core.schema.Schema;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.exchange.FeedReceiver;
@@ -55,6 +56,9 @@ public final class QuerySubscription {
     private final SessionEndTracker sessionEnds;
 
     private AdminMethods.@Nullable QueryDescription query;
+    /** The columns at the start. A later version can append some, which this subscription omits. */
+    private Schema schema = Schema.of();
+
     private @Nullable Feed feed;
     private @Nullable VersionMerger merger;
     private @Nullable EventSequencer sequencer;
@@ -270,6 +274,7 @@ public final class QuerySubscription {
             failAsExpired(start, from);
             return;
         }
+        schema = version.schema();
         openFeed(described.versions().getLast(), start);
         listener.onStart(version);
         if (start > from && start >= cursor.until()) {
@@ -309,6 +314,7 @@ public final class QuerySubscription {
     private EventSequencer createSequencer(AdminMethods.QueryDescription description, long start) {
         return new EventSequencer(
                 endpoint.environment().clock(),
+                schema,
                 Objects.requireNonNull(feed),
                 Objects.requireNonNull(merger),
                 description.maxDelayNanos() / 2,

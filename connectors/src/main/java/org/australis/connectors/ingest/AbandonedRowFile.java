@@ -60,8 +60,9 @@ final class AbandonedRowFile {
             Long2IntOpenHashMap originCounts = countsByOrigin.computeIfAbsent(origin, _ -> new Long2IntOpenHashMap());
             List<Long> overlappingHashes = new ArrayList<>();
             List<String> lines = new ArrayList<>();
+            Batch wholeRows = rows.conformTo(table.schema());
             for (int row = 0; row < rows.rowCount(); row++) {
-                String line = ConvertedRows.formatRow(table.schema(), rows, row);
+                String line = ConvertedRows.formatRow(table.schema(), wholeRows, row);
                 long hash = hashLine(line);
                 if (counts.get(hash) > originCounts.get(hash)) {
                     originCounts.addTo(hash, 1);

@@ -15,6 +15,7 @@ import org.australis.connectors.ingest.ContinuityOptions.Overlap;
 import org.australis.connectors.input.RowSorter;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
+import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +30,21 @@ final class HeldRows {
     /** By input id, and so oldest first. The spools of earlier releases have no row in common, and share the empty id. */
     private final NavigableMap<String, Layer> earlierLayers = new TreeMap<>();
 
+    private final TableDefinition table;
     private final Continuity continuity;
     private final Consumer<Batch> replacedRows;
     private long resumeBoundary = Timestamps.END;
 
     /** {@code replacedRows} durably stores the rows of a failed input that its correction lacks. */
-    HeldRows(Continuity continuity, Consumer<Batch> replacedRows) {
+    HeldRows(TableDefinition table, Continuity continuity, Consumer<Batch> replacedRows) {
+        this.table = table;
         this.continuity = continuity;
         this.replacedRows = replacedRows;
     }
 
     /** Adds the rows from {@code boundary} on of the spool of an ended run. Call it for the older spools first. */
-    void addRecoveredRows(RunDirectory.InputState input, @Nullable Overlap overlap, Batch rows, long boundary) {
+    void addRecoveredRows(RunDirectory.InputState input, @Nullable Overlap overlap, Batch spooledRows, long boundary) {
+        Batch rows = spooledRows.conformTo(table.schema());
         resumeBoundary = Math.min(resumeBoundary, boundary);
         String inputId = Objects.requireNonNullElse(input.inputId(), "");
         if (inputId.equals(continuity.getInputId())) {
@@ -137,14 +141,15 @@ final class HeldRows {
     }
 
     /** Each count cancels one row with its hash. */
-    private static Batch removeCountedRows(Batch rows, Long2IntOpenHashMap countsByHash) {
+    private Batch removeCountedRows(Batch rows, Long2IntOpenHashMap countsByHash) {
         long[] hashes = hashRows(rows);
         IntStream indexes = IntStream.range(0, rows.rowCount()).filter(row -> countsByHash.addTo(hashes[row], -1) <= 0);
         return SegmentCutter.selectRows(rows, IntArrayList.toList(indexes));
     }
 
-    private static long[] hashRows(Batch rows) {
+    /** An input can repeat a row with a value for a column that was added after the earlier input had read it. */
+    private long[] hashRows(Batch rows) {
         return RowHash.hashKeys(
-                rows, IntStream.range(0, rows.columns().length).boxed().toList());
+                rows, IntStream.range(0, table.countInitialColumns()).boxed().toList());
     }
 }

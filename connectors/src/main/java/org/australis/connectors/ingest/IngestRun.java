@@ -87,7 +87,10 @@ final class IngestRun implements AutoCloseable {
         layout = InputLayout.fromOptions(table, options.layoutOptions());
         continuity = new Continuity(
                 options.mode(), options.continuity(), options.boundaries().findMaxDisorder(layout), cursor);
-        heldRows = new HeldRows(continuity, rows -> progress.storeRejectedRows(rows, "a correction lacks held rows"));
+        heldRows = new HeldRows(
+                target.getTable(),
+                continuity,
+                rows -> progress.storeRejectedRows(rows, "a correction lacks held rows"));
         cutter = new SegmentCutter(table, continuity, options.continuity().skipsCommittedSpans(), options.mode());
         acquirer = new StreamAcquirer(context, options, recovery, cutter, heldRows, continuity, captureRecovery);
         spool = new RunSpool(context, options, directory, cursor, continuity, progress, recovery::reportHole);

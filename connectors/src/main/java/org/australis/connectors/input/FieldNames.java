@@ -72,9 +72,9 @@ final class FieldNames {
         return repeatedNames.contains(normalizeName(name));
     }
 
-    /** Returns the columns that have neither a field nor an assignment, and do not get their value from the stream. */
+    /** Returns the columns that have neither a field nor an assignment, and do not get their value from the stream. Added columns are optional. */
     List<String> listMissingColumns(TableDefinition table, InputLayout layout) {
-        return IntStream.range(0, table.schema().size())
+        return IntStream.range(0, table.countInitialColumns())
                 .filter(column -> column != table.streamColumn() && column != table.siteColumn())
                 .mapToObj(column -> table.schema().getField(column).name())
                 .filter(name -> !layout.isAssigned(name) && findIndex(name) < 0)

@@ -71,7 +71,10 @@ final class JsonLinesFormat implements RecordFormat {
         if (layout.fieldNames().isEmpty()) {
             table.schema().fields().forEach(column -> keys.add(column.name()));
             new FieldNames(keys).listUsedFields(table, layout).forEach(addField);
-            IntStream.of(table.streamColumn(), table.siteColumn())
+            IntStream.concat(
+                            IntStream.of(table.streamColumn(), table.siteColumn()),
+                            IntStream.range(
+                                    table.countInitialColumns(), table.schema().size()))
                     .filter(column -> column >= 0)
                     .forEach(column ->
                             optionalNames.add(table.schema().getField(column).name()));

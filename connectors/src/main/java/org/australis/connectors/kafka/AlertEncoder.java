@@ -58,10 +58,11 @@ final class AlertEncoder implements EventEncoder {
 
     @Override
     public List<Message> encodeEvent(QueryDescription query, QueryEvent event) {
-        AlertLifecycle current = lifecycle != null ? lifecycle : new AlertLifecycle(query, from);
+        AlertLifecycle previous = lifecycle != null ? lifecycle : new AlertLifecycle(query, from);
+        AlertLifecycle current = previous.conformTo(query.schema());
         lifecycle = current;
-        if (current.updateIdRetention(timing.idRetentionNanos())) {
-            // Only a snapshot holds the retention.
+        if (current.updateIdRetention(timing.idRetentionNanos()) || !current.equals(previous)) {
+            // Only a snapshot holds the retention and appended columns.
             remainingUpdateBytes = 0;
         }
         switch (event) {
@@ -89,6 +90,7 @@ final class AlertEncoder implements EventEncoder {
         }
         // An update holds only events, so the next entry must be a snapshot.
         remainingUpdateBytes = 0;
+        lifecycle = lifecycle.conformTo(query.schema());
         return lifecycle.withdrawOpenAlerts().stream()
                 .map(change -> encodeChange(query, change, convertType(change.type())))
                 .toList();

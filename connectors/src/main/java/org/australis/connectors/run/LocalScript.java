@@ -59,6 +59,7 @@ public final class LocalScript {
                 throw select.position()
                         .createError("run writes one result for each named query; write CREATE QUERY name AS SELECT");
             case Statement.CreateTable table -> catalog.addTable(table);
+            case Statement.AlterTable change -> catalog.alterTable(change);
             case Statement.CreateStream stream -> addStream(stream);
             case Statement.CreateView view -> {
                 QueryPlanner.validateView(view.select(), catalog);
@@ -74,7 +75,6 @@ public final class LocalScript {
             case Statement.DropView drop -> requireNothingToDrop(drop, drop.name(), drop.ifExists());
             case Statement.AlterStream _,
                     Statement.AlterSite _,
-                    Statement.AlterTable _,
                     Statement.ForceRecovery _,
                     Statement.ResumeQuery _,
                     Statement.AnalyzeQuery _,

@@ -1,7 +1,9 @@
 package org.australis.core.batch;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.List;
+import org.australis.core.schema.Schema;
 
 /**
  * An immutable multiset of rows in columnar form. Row order carries no meaning unless a method says so.
@@ -162,5 +164,24 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
             builder.appendRange(batch, 0, batch.rowCount);
         }
         return builder.build();
+    }
+
+    /** Converts rows of another version of a table to {@code schema}. It omits the further columns, and has NULL in the absent ones. */
+    public Batch conformTo(Schema schema) {
+        if (columns.length == schema.size() || isEmpty()) {
+            return this;
+        }
+        Column[] result = Arrays.copyOf(columns, schema.size());
+        for (int column = columns.length; column < result.length; column++) {
+            boolean[] nulls = new boolean[rowCount];
+            Arrays.fill(nulls, true);
+            result[column] = switch (schema.getType(column).physicalType()) {
+                case INT -> new Column.Ints(new int[rowCount], nulls);
+                case LONG -> new Column.Longs(new long[rowCount], nulls);
+                case DOUBLE -> new Column.Doubles(new double[rowCount], nulls);
+                case BYTES -> new Column.Bytes(new int[rowCount + 1], new byte[0], nulls);
+            };
+        }
+        return new Batch(rowCount, times, result);
     }
 }

@@ -52,6 +52,26 @@ public final class RowHash {
         return digest;
     }
 
+    /** Like {@link #computeDigest(Batch)}. In the last {@code addedColumnCount} columns, a NULL equals an absent column. */
+    public static long computeDigest(Batch batch, int addedColumnCount) {
+        if (addedColumnCount == 0 || batch.isEmpty()) {
+            return computeDigest(batch);
+        }
+        int initialColumnCount = batch.columns().length - addedColumnCount;
+        long[] hashes = hashRows(
+                new Batch(batch.rowCount(), batch.times(), Arrays.copyOf(batch.columns(), initialColumnCount)));
+        long[] valueHashes = new long[hashes.length];
+        for (int column = initialColumnCount; column < batch.columns().length; column++) {
+            Column values = batch.getColumn(column);
+            Arrays.fill(valueHashes, column);
+            mixColumn(valueHashes, values, -0.0);
+            for (int row = 0; row < hashes.length; row++) {
+                hashes[row] = values.isNull(row) ? hashes[row] : mix(hashes[row] + valueHashes[row]);
+            }
+        }
+        return Arrays.stream(hashes).sum();
+    }
+
     /** Hashes the result time and all columns of each row. */
     public static long[] hashRows(Batch batch) {
         long[] times = batch.times();

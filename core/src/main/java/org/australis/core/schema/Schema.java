@@ -42,4 +42,12 @@ public record Schema(List<Field> fields) {
     public Schema select(List<Integer> indexes) {
         return new Schema(indexes.stream().map(fields::get).toList());
     }
+
+    public boolean startsWith(Schema prefix) {
+        return prefix.size() <= size() && fields.subList(0, prefix.size()).equals(prefix.fields);
+    }
+
+    public Schema selectPrefix(int columnCount) {
+        return new Schema(fields.subList(0, columnCount));
+    }
 }

@@ -107,7 +107,9 @@ final class TableInput {
     }
 
     void applyTable(TableEntry entry) {
-        if (entry.streams().size() > table.getStreams().size()) {
+        if (entry.streams().size() > table.getStreams().size()
+                || entry.definition().schema().size()
+                        > table.getDefinition().schema().size()) {
             table = new TableStreams(entry);
             partitionsByRegion.values().forEach(partition -> partition.applyTable(table));
         }

@@ -131,7 +131,7 @@ record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegme
         });
         LogEntry.Segment extent = source.segment();
         return SegmentRows.encode(
-                LogEntry.Segment.describe(extent.streams(), extent.from(), extent.to(), rows)
+                LogEntry.Segment.describe(extent.streams(), extent.from(), extent.to(), rows, extent.schemaVersion())
                         .inheritAttributes(extent),
                 rows);
     }

@@ -65,12 +65,14 @@ final class SegmentValidator {
         int firstStream = streams.nextSetBit(0);
         long textBytes = 0;
         boolean changed = false;
+        int columnCount = table.countInitialColumns();
         for (Batch range : received) {
             if (range.isEmpty()) {
                 return SegmentRows.encode(
                         LogEntry.Segment.createEmpty(streams, message.from(), message.to(), false), range);
             }
             checkColumnTypes(range);
+            columnCount = range.columns().length;
             textBytes += computeTextBytes(range, firstStream);
             changed |= range.findTimeColumn() != table.timeColumn()
                     || needsFilling(range, table.streamColumn())
@@ -89,7 +91,8 @@ final class SegmentValidator {
             checkStreamsAndTimes(range, firstStream);
             checkedRowCount += range.rowCount();
         }
-        LogEntry.Segment segment = LogEntry.Segment.describe(streams, message.from(), message.to(), rows);
+        LogEntry.Segment segment = LogEntry.Segment.describe(
+                streams, message.from(), message.to(), rows, columnCount - table.countInitialColumns());
         byte[] encodedRows = changed ? rows.encodeRows() : message.rows();
         requireSize(encodedRows.length);
         return new SegmentRows(segment, rows, EncodedEntry.encode(segment, encodedRows));
@@ -173,9 +176,14 @@ final class SegmentValidator {
     }
 
     private void checkColumnTypes(Batch rows) {
-        if (rows.columns().length != table.schema().size()) {
-            throw createError("its rows have " + rows.columns().length + " columns; expected "
+        int columnCount = rows.columns().length;
+        if (columnCount < table.countInitialColumns()
+                || columnCount > table.schema().size()) {
+            String cause = describeError("its rows have " + columnCount + " columns; expected "
                     + table.schema().size());
+            throw columnCount > table.schema().size()
+                    ? new UnknownColumnException(cause, columnCount)
+                    : AustralisException.invalid(cause);
         }
         for (int column = 0; column < rows.columns().length; column++) {
             DataType type = table.schema().getType(column);

@@ -43,6 +43,7 @@ public final class SourceGateway {
     private final Member member;
     private final Sequencer sequencer;
     private final ClockGuard clockGuard;
+    private final ColumnGuard columnGuard;
     private final BacklogQueue backlogQueue;
     private final PendingSpanPoller pendingSpanPoller;
     private final int creditBytes;
@@ -65,6 +66,7 @@ public final class SourceGateway {
         this.member = member;
         this.sequencer = sequencer;
         this.clockGuard = clockGuard;
+        columnGuard = new ColumnGuard(catalog, member.getEntry().id().table());
         creditBytes = environment.capacities().creditBytes();
         backlogQueue = new BacklogQueue(environment, member, this::answerSegment);
         pendingSpanPoller = new PendingSpanPoller(environment.scheduler());
@@ -152,6 +154,7 @@ public final class SourceGateway {
 
     void removeSession(Session session) {
         backlogQueue.removeSession(session);
+        columnGuard.removeSession(session);
         watchers.remove(session);
         if (watchers.keySet().stream().noneMatch(other -> other.getPeerName().equals(session.getPeerName()))) {
             receiptIndexes.remove(session.getPeerName());
@@ -279,6 +282,10 @@ public final class SourceGateway {
             if (!clockGuard.admitSegment(session.getPeerName(), segment)) {
                 return deferral;
             }
+        } catch (UnknownColumnException refusal) {
+            return columnGuard.confirmRefusal(session, refusal.columnCount)
+                    ? new MemberMessage.Receipt(message.id(), null, refusal)
+                    : deferral;
         } catch (AustralisException refusal) {
             return new MemberMessage.Receipt(message.id(), null, refusal);
         }

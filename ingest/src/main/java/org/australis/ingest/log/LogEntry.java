@@ -59,7 +59,7 @@ public sealed interface LogEntry {
      * @param rowsEnd the largest row time plus 1, or {@code Timestamps.BEGINNING} if there are no rows
      * @param digest the sum of the rows' hashes. Two digests are comparable only if their {@code digestVersion} is equal.
      * @param digestVersion identifies the hash function; 0 is {@code RowHash.computeDigest}. It is 0 if there are no rows.
-     * @param schemaVersion the version of the table's columns that the rows have; 0 is that of {@code CREATE TABLE}, and of no rows
+     * @param schemaVersion the number of columns that the rows have beyond those of {@code CREATE TABLE}; 0 if there are no rows
      * @param inputPosition where the source's input continues after {@code to}, or null if the source has sent none
      */
     record Segment(
@@ -102,10 +102,10 @@ public sealed interface LogEntry {
         }
 
         public static Segment describe(BitSet streams, long from, long to, Batch rows) {
-            return describe(streams, from, to, BatchRanges.wrapBatch(rows));
+            return describe(streams, from, to, BatchRanges.wrapBatch(rows), 0);
         }
 
-        public static Segment describe(BitSet streams, long from, long to, BatchRanges ranges) {
+        public static Segment describe(BitSet streams, long from, long to, BatchRanges ranges, int schemaVersion) {
             long firstRowTime = Timestamps.END;
             long rowsEnd = Timestamps.BEGINNING;
             int rowCount = 0;
@@ -116,9 +116,10 @@ public sealed interface LogEntry {
                     rowsEnd = Math.max(rowsEnd, rows.times()[row] + 1);
                 }
                 rowCount += rows.rowCount();
-                digest += RowHash.computeDigest(rows);
+                digest += RowHash.computeDigest(rows, schemaVersion);
             }
-            return new Segment(streams, from, to, false, rowCount, firstRowTime, rowsEnd, digest);
+            return new Segment(streams, from, to, false, rowCount, firstRowTime, rowsEnd, digest)
+                    .withAttributes(schemaVersion, null);
         }
 
         public static Segment createEmpty(BitSet streams, long from, long to, boolean abandoned) {

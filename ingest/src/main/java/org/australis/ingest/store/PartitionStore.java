@@ -38,7 +38,6 @@ public final class PartitionStore {
     /** A truncation of more entries than this discards their rows instead of copying them to the offers. */
     private static final int MAX_SALVAGED_ENTRY_COUNT = 256;
 
-    private final TableDefinition table;
     private final CheckpointFiles checkpoints;
     private final EntryLog log;
     private final RowLog rows;
@@ -47,6 +46,7 @@ public final class PartitionStore {
     private final OfferLog offers;
     private final MemberView view;
     private final UnrepairedFiles unrepairedFiles;
+    private TableDefinition table;
     private PartitionState committed;
     private PartitionState logged;
     private @Nullable StreamColumns columns;
@@ -129,6 +129,14 @@ public final class PartitionStore {
 
     public MemberView getView() {
         return view;
+    }
+
+    /** Adopts the columns that ALTER TABLE has added. */
+    public void applyTable(TableDefinition definition) {
+        if (definition.schema().size() > table.schema().size()) {
+            table = definition;
+            columns = null;
+        }
     }
 
     /** Returns the columns for the logged streams. */

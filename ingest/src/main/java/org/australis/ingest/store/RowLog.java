@@ -98,7 +98,7 @@ final class RowLog {
                 rows.get().visitSlices(part.from(), part.to(), slice -> {
                     Batch selected = columns.selectRows(segment, slice, part);
                     rowCount += selected.rowCount();
-                    digest += RowHash.computeDigest(selected);
+                    digest += RowHash.computeDigest(selected, segment.schemaVersion());
                 });
             }
         }

@@ -38,7 +38,7 @@ public record SegmentRows(LogEntry.Segment segment, BatchRanges rows, EncodedEnt
         }
         BatchRanges partRows = rows.mapRanges((range, _) -> columns.selectRows(segment, range, part));
         return encode(
-                LogEntry.Segment.describe(part.streams(), part.from(), part.to(), partRows)
+                LogEntry.Segment.describe(part.streams(), part.from(), part.to(), partRows, segment.schemaVersion())
                         .inheritAttributes(segment),
                 partRows);
     }

@@ -58,7 +58,8 @@ final class SpanCollector {
         Batch selectedRows = columns.selectRows(segment, slice, span);
         if (!selectedRows.isEmpty()) {
             memory.addRows(selectedRows);
-            rows.add(new PartitionView.StreamRows(segment.streams(), selectedRows));
+            rows.add(new PartitionView.StreamRows(
+                    segment.streams(), selectedRows.conformTo(columns.getTable().schema())));
         }
     }
 

@@ -22,6 +22,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.schema.AlertTiming;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Monotonicity;
+import org.australis.engine.plan.RecordSchema;
 import org.australis.ingest.StreamAdministration;
 import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.AdminMethods;
@@ -64,7 +65,7 @@ public final class AdminService {
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final DraftCommitter committer;
-    private final PurgeConfirmer purges;
+    private final ChangeConfirmer confirmer;
     private final ScriptRunner scriptRunner;
     private final RecentScripts scripts;
 
@@ -78,12 +79,12 @@ public final class AdminService {
         this.catalog = catalog;
         this.scripts = new RecentScripts(endpoint.scheduler());
         this.committer = new DraftCommitter(catalog, endpoint.scheduler());
-        this.purges = new PurgeConfirmer(endpoint, catalog);
-        this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, purges, streams, statusFetcher);
+        this.confirmer = new ChangeConfirmer(endpoint, catalog);
+        this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, confirmer, streams, statusFetcher);
     }
 
     public void start() {
-        purges.start();
+        confirmer.start();
         Rpc rpc = endpoint.rpc();
 
         rpc.registerWithCaller(
@@ -298,12 +299,12 @@ public final class AdminService {
         });
     }
 
-    /** The first version's schema admits the rows of all later ones. */
     private static QueryDescription describeVersion(QueryEntry query, StoredVersions versions, long start) {
         return new QueryDescription(
                 query.id(),
                 versions.entries().getLast().name(),
-                versions.entries().getFirst().plan().schema(),
+                RecordSchema.mergeSchemas(
+                        versions.entries().stream().map(QueryEntry::plan).toList()),
                 query.keyColumns(),
                 start,
                 query.maxDelayNanos(),

@@ -1,6 +1,8 @@
 package org.australis.node.admin;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
@@ -18,6 +20,7 @@ import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.QueryPlanner;
 import org.australis.sql.catalog.SqlCatalog;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class CatalogDraft implements SqlCatalog {
     private final CatalogState baseState;
     private final Transaction transaction = Transaction.create();
+    private final Map<String, Integer> columnCountsByTable = new HashMap<>();
     private CatalogState state;
     private long lastQueryId;
 
@@ -53,6 +57,15 @@ final class CatalogDraft implements SqlCatalog {
     CatalogDraft createPreview() {
         CatalogDraft preview = new CatalogDraft(state);
         preview.lastQueryId = lastQueryId;
+        return preview;
+    }
+
+    /** Returns a catalog whose tables lack the columns that were added after {@code plan} was created, so that equal SQL has an equal plan. */
+    SqlCatalog selectPlannedColumns(QueryPlan plan) {
+        CatalogDraft preview = createPreview();
+        plan.scans()
+                .forEach(scan -> preview.columnCountsByTable.put(
+                        scan.table(), scan.findTableSchema().size()));
         return preview;
     }
 
@@ -153,7 +166,14 @@ final class CatalogDraft implements SqlCatalog {
     @Override
     public @Nullable TableDefinition findTable(String name) {
         TableEntry table = state.find(TableEntry.KIND, name);
-        return table == null ? null : table.definition();
+        if (table == null) {
+            return null;
+        }
+        TableDefinition definition = table.definition();
+        Integer columnCount = columnCountsByTable.get(name);
+        return columnCount == null
+                ? definition
+                : definition.withSchema(definition.schema().selectPrefix(columnCount));
     }
 
     @Override

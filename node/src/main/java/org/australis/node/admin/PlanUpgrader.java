@@ -136,8 +136,10 @@ final class PlanUpgrader {
     /** A restore may have undone a replacement, whose boundary only an operator knows. Any other one could change delivered rows. */
     private static PlanComparison checkPlan(CatalogDraft draft, QueryEntry query, QueryNodes nodes) {
         draft.requireUnchanged(RestoreEntry.KIND, RestoreEntry.NAME);
-        PlanComparison comparison =
-                PlanComparison.comparePlans(query, nodes.haveAllReplicasAnswered() && nodes.hasEndedStage(), draft);
+        PlanComparison comparison = PlanComparison.comparePlans(
+                query,
+                nodes.haveAllReplicasAnswered() && nodes.hasEndedStage(),
+                draft.selectPlannedColumns(query.plan()));
         return comparison.replacement() != null
                         && draft.getSnapshot().find(RestoreEntry.KIND, RestoreEntry.NAME) != null
                 ? PlanComparison.requireStatement(

@@ -50,7 +50,7 @@ final class QueryCreator {
                                             + "' is still kept; run DROP QUERY " + name + " PURGE first"
                                     : "a query named '" + name + "' already exists");
         }
-        PurgeConfirmer.requireConfirmedPurge(draft.getSnapshot(), statement);
+        ChangeConfirmer.requireConfirmedPurge(draft.getSnapshot(), statement);
         if (statement.options().boundary().isPresent()) {
             throw statement
                     .position()
@@ -58,7 +58,7 @@ final class QueryCreator {
                             Code.CONFLICT,
                             "option boundary is given, but there is no query to replace under the name '" + name + "'");
         }
-        QueryEntry query = planQuery(statement, statement.options().start(), inputTimes);
+        QueryEntry query = planQuery(statement, statement.options().start(), inputTimes, null);
         statement.position().locateErrors(() -> {
             draft.putEntry(QueryEntry.KIND, name, query);
             draft.markPlanCurrent(query);
@@ -76,7 +76,7 @@ final class QueryCreator {
     /** Plans the successor of {@code oldVersion}. Its start is the earliest that the trim limits allow, and its span has the option start and the range of allowed boundaries. */
     QueryEntry planReplacement(Statement.CreateQuery statement, QueryEntry oldVersion) {
         StartOption start = statement.options().start();
-        QueryEntry query = planQuery(statement, new StartOption.Earliest(), new InputTimes());
+        QueryEntry query = planQuery(statement, new StartOption.Earliest(), new InputTimes(), oldVersion);
         return statement.position().locateErrors(() -> {
             VersionPlanner.requireCompatibleResult(oldVersion, query);
             if (!QueryIdentityEntry.resolveIdentity(draft.getSnapshot(), oldVersion)
@@ -94,10 +94,16 @@ final class QueryCreator {
         });
     }
 
-    private QueryEntry planQuery(Statement.CreateQuery statement, StartOption startOption, InputTimes inputTimes) {
+    private QueryEntry planQuery(
+            Statement.CreateQuery statement,
+            StartOption startOption,
+            InputTimes inputTimes,
+            @Nullable QueryEntry oldVersion) {
         QueryOptions options = statement.options();
         QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
-        List<Integer> keyColumns = options.resolveKeyColumns(plan.schema());
+        List<Integer> keyColumns = oldVersion == null
+                ? options.resolveKeyColumns(plan.schema())
+                : VersionPlanner.resolveKeyColumns(oldVersion, options, plan.schema());
         return statement.position().locateErrors(() -> {
             requireLoadedReferenceTables(plan);
             ReferenceMemory.checkQuery(plan, draft.getSnapshot());

@@ -200,6 +200,15 @@ final class QueryReplacer {
             QueryEntry candidate,
             long earliestStart,
             CatalogDraft draft) {
+        if (candidate.plan().schema().size() != version.plan().schema().size()) {
+            throw statement
+                    .position()
+                    .createError(
+                            AustralisException.Code.CONFLICT,
+                            "an earlier version of query " + candidate.name() + " has failed, and only SQL with its "
+                                    + version.plan().schema().size()
+                                    + " columns could continue it; resume the query first");
+        }
         QueryEntry extended = candidate.withStart(earliestStart);
         return RecordReplicas.fetchStatusesAfterSync(endpoint, failed, statusFetcher)
                 .thenApply(outputs -> {

@@ -21,6 +21,7 @@ import org.australis.sql.statement.QueryOptions;
 import org.australis.sql.statement.StartOption;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.Statement.OnExisting;
+import org.australis.sql.statement.StatementFormatter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,8 @@ record Redeployment(CatalogDraft draft, ClusterConfig config) {
             return null;
         }
         return "table " + existing.name() + " already exists"
-                + (existing.equals(statement.definition())
+                + (StatementFormatter.formatTable(existing)
+                                .equals(StatementFormatter.formatTable(statement.definition()))
                         ? ""
                         : " with another definition, which ALTER TABLE can change");
     }
@@ -106,14 +108,26 @@ record Redeployment(CatalogDraft draft, ClusterConfig config) {
         }
         try {
             QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
-            return PlanComparison.arePlansEqual(query.plan(), plan)
-                    && query.keyColumns().equals(options.resolveKeyColumns(plan.schema()))
+            return isSamePlan(statement, query.plan(), plan)
+                    && query.keyColumns().equals(VersionPlanner.resolveKeyColumns(query, options, plan.schema()))
                     && QueryIdentityEntry.resolveIdentity(draft.getSnapshot(), query)
                             .keyTolerances()
                             .equals(options.resolveKeyTolerances(plan.schema()));
         } catch (AustralisException _) {
             return false;
         }
+    }
+
+    /** A column that was added to a table changes the form of {@code plan}, but its rows only if the result has that column. */
+    private boolean isSamePlan(Statement.CreateQuery statement, QueryPlan stored, QueryPlan plan) {
+        return PlanComparison.arePlansEqual(stored, plan)
+                || (stored.schema().equals(plan.schema())
+                        && PlanComparison.arePlansEqual(
+                                stored,
+                                QueryPlanner.plan(
+                                        statement.select(),
+                                        draft.selectPlannedColumns(stored),
+                                        statement.options().plannerOptions())));
     }
 
     /**

@@ -66,10 +66,14 @@ final class SchemaEditor {
     private String alterTable(Statement.AlterTable change) {
         TableEntry table = draft.getSnapshot().get(TableEntry.KIND, change.table());
         TableDefinition definition = TableChanges.applyChange(table.definition(), change);
-        draft.putEntry(
-                TableEntry.KIND,
-                change.table(),
-                new TableEntry(definition, table.membershipVersion(), table.streams()));
+        TableEntry altered = new TableEntry(definition, table.membershipVersion(), table.streams());
+        if (definition.schema().size() > table.definition().schema().size()) {
+            CatalogDraft preview = draft.createPreview();
+            preview.putEntry(TableEntry.KIND, change.table(), altered);
+            new ViewEditor(preview).rebindViews(change.table());
+            ChangeConfirmer.requestColumnConfirmation(draft, change.table(), config);
+        }
+        draft.putEntry(TableEntry.KIND, change.table(), altered);
         return "altered table " + change.table();
     }
 
@@ -121,7 +125,7 @@ final class SchemaEditor {
                 VersionEntries.deleteVersion(draft.getSnapshot(), version, draft::deleteEntry);
             }
             draft.deleteEntry(QueryIdentityEntry.KIND, drop.name());
-            draft.releaseName(QueryEntry.KIND, drop.name(), PurgeConfirmer.listRecordNodes(config, versions));
+            draft.releaseName(QueryEntry.KIND, drop.name(), ChangeConfirmer.listRecordNodes(config, versions));
             return "dropped query " + drop.name() + " and purged its record";
         }
         if (!query.dropped() && draft.getSnapshot().find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME) != null) {

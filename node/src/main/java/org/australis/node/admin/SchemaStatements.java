@@ -31,19 +31,19 @@ final class SchemaStatements {
     private final DraftCommitter committer;
     private final StreamAdministration streams;
     private final QueryReplacer replacer;
-    private final PurgeConfirmer purges;
+    private final ChangeConfirmer confirmer;
 
     SchemaStatements(
             Endpoint endpoint,
             ReplicatedCatalog catalog,
             DraftCommitter committer,
-            PurgeConfirmer purges,
+            ChangeConfirmer confirmer,
             StreamAdministration streams,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.committer = committer;
-        this.purges = purges;
+        this.confirmer = confirmer;
         this.streams = streams;
         this.replacer = new QueryReplacer(endpoint, catalog, statusFetcher);
     }
@@ -56,6 +56,21 @@ final class SchemaStatements {
 
     /** Commits a prefix of {@code statements}: those that change nothing, one replacement, or those before the next replacement or error. */
     CompletableFuture<Outcome> executeStatements(List<Statement> statements, ScriptGuard guard) {
+        CompletableFuture<Outcome> commit = commitStatements(statements, guard);
+        return statements.getFirst() instanceof Statement.AlterTable change && addsColumns(change)
+                ? commit.thenCompose(outcome -> outcome.error() == null
+                        ? confirmer.confirmColumns(change).thenApply(_ -> outcome)
+                        : commit)
+                : commit;
+    }
+
+    /** Such a statement forms a group of its own, since it waits for every node. */
+    static boolean addsColumns(Statement statement) {
+        return statement instanceof Statement.AlterTable change
+                && !change.addedColumns().isEmpty();
+    }
+
+    private CompletableFuture<Outcome> commitStatements(List<Statement> statements, ScriptGuard guard) {
         CompletableFuture<Set<String>> probe = statements.stream()
                         .anyMatch(statement -> statement instanceof Statement.CreateQuery || isReplacement(statement))
                 ? new NodeProbe(endpoint)
@@ -105,7 +120,8 @@ final class SchemaStatements {
                 .filter(Statement.CreateQuery.class::isInstance)
                 .map(statement -> ((Statement.CreateQuery) statement).options().start())
                 .toList();
-        return purges.confirmPurges(draft, prefix)
+        return confirmer
+                .confirmPurges(draft, prefix)
                 .thenCompose(_ -> InputTimes.fetch(streams, draft.getSnapshot(), starts))
                 .thenCompose(inputTimes -> probe.thenCompose(unreachableNodes -> endpoint.scheduler()
                         .offload(() -> applyStatements(prefix, draft, inputTimes, unreachableNodes))));

@@ -45,14 +45,14 @@ final class ScriptRunner {
             Endpoint endpoint,
             ReplicatedCatalog catalog,
             DraftCommitter committer,
-            PurgeConfirmer purges,
+            ChangeConfirmer confirmer,
             StreamAdministration streams,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.listingAdmission = new ListingAdmission(catalog, endpoint.heap(), "the scripts with SHOW");
         this.topology = new RegionTopology(endpoint.config(), catalog);
-        this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, purges, streams, statusFetcher);
+        this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, confirmer, streams, statusFetcher);
         this.streams = streams;
         this.analyzer = new QueryAnalyzer(statusFetcher);
         this.measurementDeadlineNanos = endpoint.monotonicNanos() + MEASUREMENT_TIMEOUT_NANOS;
@@ -224,10 +224,13 @@ final class ScriptRunner {
         if (first instanceof Statement.AlterStream alter && next instanceof Statement.AlterStream nextAlter) {
             return alter.table().equals(nextAlter.table()) && alter.action() == nextAlter.action();
         }
-        return isSchemaChange(first) && isSchemaChange(next);
+        return isSchemaChange(first)
+                && isSchemaChange(next)
+                && !SchemaStatements.addsColumns(first)
+                && !SchemaStatements.addsColumns(next);
     }
 
-    /** A group ends before it uses the name of a query that it purges, since other nodes can confirm a purge only after its transaction. */
+    /** A group ends before it uses the name of a query that it confirmer, since other nodes can confirm a purge only after its transaction. */
     private static List<Statement> takeGroup(List<Statement> statements) {
         Set<String> purgedNames = new HashSet<>();
         int size = 0;

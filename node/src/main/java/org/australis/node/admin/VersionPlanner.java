@@ -1,5 +1,7 @@
 package org.australis.node.admin;
 
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
@@ -13,6 +15,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.sql.statement.QueryOptions;
 
 /** Chooses where a query's new version takes over, and how far back it reads so that no window is cut at the boundary. */
 final class VersionPlanner {
@@ -149,15 +152,30 @@ final class VersionPlanner {
                 plan, new QueryPlan.StageInput(false, plan.stages().size() - 1));
     }
 
+    /** Returns the key of a successor of {@code oldVersion}. A default key keeps its columns when others are appended, so that alerts keep their ids. */
+    static List<Integer> resolveKeyColumns(QueryEntry oldVersion, QueryOptions options, Schema schema) {
+        Map<String, String> oldOptions = oldVersion.settings().declaredOptions();
+        boolean hadDefaultKey = oldOptions != null
+                ? !oldOptions.containsKey("key")
+                : oldVersion
+                        .keyColumns()
+                        .equals(IntStream.range(0, oldVersion.plan().schema().size())
+                                .boxed()
+                                .toList());
+        return hadDefaultKey && options.keyTerms().isEmpty()
+                ? oldVersion.keyColumns()
+                : options.resolveKeyColumns(schema);
+    }
+
     /** Throws INVALID unless a subscriber of {@code oldVersion} can read the rows of {@code candidate}. */
     static void requireCompatibleResult(QueryEntry oldVersion, QueryEntry candidate) {
         Schema expected = oldVersion.plan().schema();
         Schema actual = candidate.plan().schema();
-        if (!acceptsRowsOf(expected, actual)) {
+        if (actual.size() < expected.size() || !acceptsRowsOf(expected, actual.selectPrefix(expected.size()))) {
             throw AustralisException.invalid(
                     "query " + oldVersion.name() + " has the columns " + formatColumns(expected)
                             + ", but its replacement has " + formatColumns(actual)
-                            + "; match them with AS, CAST or COALESCE, or create a query with another name");
+                            + "; it can only append columns, so match the others with AS, CAST or COALESCE, or create a query with another name");
         }
         if (!oldVersion.keyColumns().equals(candidate.keyColumns())) {
             throw AustralisException.invalid("query " + oldVersion.name() + " has the key "

@@ -7,6 +7,8 @@ import java.util.List;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.sql.statement.StatementParser;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SchemaChangeTest {
     private final AdminFixture cluster = new AdminFixture(3, 1);
@@ -67,6 +69,23 @@ class SchemaChangeTest {
                         .getFirst())
                 .startsWith("query q is unchanged");
         assertThat(fetchDefinition("QUERY q")).endsWith("WHERE TRUE");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            events ADD COLUMN SNR INT               | already has a column 'SNR'
+            events ADD COLUMN IF NOT EXISTS snr INT | already has a column 'snr' of type DOUBLE
+            events ADD a INT, ADD a INT             | already has a column 'a'
+            events ADD COLUMN a INT NOT NULL        | cannot be NOT NULL
+            events ADD COLUMN name VARCHAR          | view 'named' reads 'events', and would become invalid
+            known ADD COLUMN a INT                  | cannot change
+            """)
+    void refusedColumnChangesNothing(String change, String expectedError) {
+        listMessages(AdminFixture.CREATE_TABLE
+                + "CREATE REFERENCE TABLE known (name VARCHAR); CREATE VIEW named AS SELECT name FROM events, known");
+        String definition = fetchDefinition("TABLE events");
+        assertThatThrownBy(() -> listMessages("ALTER TABLE " + change)).hasMessageContaining(expectedError);
+        assertThat(fetchDefinition("TABLE events")).isEqualTo(definition);
     }
 
     @Test

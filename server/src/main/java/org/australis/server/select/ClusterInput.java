@@ -27,6 +27,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.batch.Column;
 import org.australis.core.io.Futures;
+import org.australis.core.schema.Schema;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Segment;
@@ -485,6 +486,8 @@ final class ClusterInput implements SelectInput, AutoCloseable {
 
     private SelectInput.Reader openRecord(QueryEntry query, Request request, int readerCount) {
         List<QueryEntry> versions = query.listVersions(snapshot);
+        Schema recordSchema =
+                request.table().schema().selectPrefix(request.table().timeColumn());
         RecordReader reader = process.compute(() -> storedData.openRecord(versions, request.span(), readerCount))
                 .join();
         return new SelectInput.Reader() {
@@ -505,7 +508,8 @@ final class ClusterInput implements SelectInput, AutoCloseable {
                 }
                 List<Batch> parts = new ArrayList<>();
                 for (long byteCount = 0; byteCount < RECORD_SLICE_BYTES && !segments.isEmpty(); ) {
-                    for (Batch rows : segments.remove().decodeParts()) {
+                    for (Batch storedRows : segments.remove().decodeParts()) {
+                        Batch rows = storedRows.conformTo(recordSchema);
                         Column[] columns = Arrays.copyOf(rows.columns(), rows.columns().length + 1);
                         columns[columns.length - 1] = new Column.Longs(rows.times(), null);
                         parts.add(request.selection().selectRows(new Batch(rows.rowCount(), rows.times(), columns)));

@@ -24,6 +24,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
+import org.australis.engine.plan.RecordSchema;
 import org.australis.sql.QueryPlanner;
 import org.australis.sql.syntax.SqlText;
 import org.australis.sql.syntax.Token;
@@ -252,10 +253,9 @@ public final class SystemTables {
                                                 : "records",
                                         query.name(),
                                         false,
-                                        () -> query.listVersions(snapshot)
-                                                .getFirst()
-                                                .plan()
-                                                .schema())))
+                                        () -> RecordSchema.mergeSchemas(query.listVersions(snapshot).stream()
+                                                .map(QueryEntry::plan)
+                                                .toList()))))
                 .flatMap(relations -> relations);
     }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
 import org.australis.sql.statement.Statement;
+import org.australis.sql.statement.TableChanges;
 import org.australis.sql.syntax.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,17 @@ public final class MemoryCatalog implements SqlCatalog {
         }
         requireUnusedName(statement.definition().name(), statement.position());
         tables.put(statement.definition().name(), statement.definition());
+    }
+
+    public void alterTable(Statement.AlterTable statement) {
+        TableDefinition table = tables.get(statement.table());
+        if (table == null) {
+            throw statement
+                    .position()
+                    .createError(
+                            AustralisException.Code.NOT_FOUND, "there is no table named '" + statement.table() + "'");
+        }
+        tables.put(table.name(), statement.position().locateErrors(() -> TableChanges.applyChange(table, statement)));
     }
 
     /** Adds a view without validating it. */

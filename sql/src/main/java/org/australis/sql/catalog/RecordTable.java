@@ -8,6 +8,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.plan.RecordSchema;
 import org.australis.sql.time.AlertTimingAnalysis;
 import org.australis.sql.time.RowTimes;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ public record RecordTable(TableDefinition definition, RowTimes times) {
      * @param catalog resolves the tables of the plans. If one has been dropped, only the result time is a time column.
      */
     public static RecordTable describeRecord(String queryName, List<QueryPlan> plans, SqlCatalog catalog) {
-        Schema columns = plans.getFirst().schema();
+        Schema columns = RecordSchema.mergeSchemas(plans);
         String timeName = TIME_COLUMN_NAME;
         for (int suffix = 0; columns.indexOf(timeName) >= 0; suffix++) {
             timeName = TIME_COLUMN_NAME + suffix;
@@ -43,7 +44,7 @@ public record RecordTable(TableDefinition definition, RowTimes times) {
                 .flatMap(plan -> plan.scans().stream())
                 .allMatch(scan -> {
                     TableDefinition table = catalog.findTable(scan.table());
-                    return table != null && table.schema().equals(scan.findTableSchema());
+                    return table != null && table.schema().startsWith(scan.findTableSchema());
                 });
         return new RecordTable(
                 definition,

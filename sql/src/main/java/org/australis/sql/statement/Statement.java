@@ -3,6 +3,7 @@ package org.australis.sql.statement;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.australis.core.schema.Field;
 import org.australis.core.schema.TableDefinition;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
@@ -50,8 +51,16 @@ public sealed interface Statement {
     /** ALTER TABLE ... FORCE RECOVERY IN REGION: overrides the trust rule of an ingest partition. */
     record ForceRecovery(Position position, String table, String region) implements Statement {}
 
-    /** ALTER TABLE ... SET or RESET. The names of options are lower case. */
-    record AlterTable(Position position, String table, Map<String, String> options, List<String> removedOptions)
+    /** A column of ALTER TABLE ... ADD COLUMN. */
+    record AddedColumn(Field field, boolean ifNotExists) {}
+
+    /** ALTER TABLE ... ADD COLUMN, SET or RESET. The names of options are lower case. */
+    record AlterTable(
+            Position position,
+            String table,
+            List<AddedColumn> addedColumns,
+            Map<String, String> options,
+            List<String> removedOptions)
             implements Statement {}
 
     /**

@@ -223,13 +223,19 @@ public final class StatementParser {
         if (cursor.acceptTokens("TABLE")) {
             String table = parseObjectName("table");
             if (cursor.acceptTokens("SET")) {
-                return new Statement.AlterTable(position, table, TableParser.parseChangedOptions(cursor), List.of());
+                return new Statement.AlterTable(
+                        position, table, List.of(), TableParser.parseChangedOptions(cursor), List.of());
             }
             if (cursor.acceptTokens("RESET")) {
-                return new Statement.AlterTable(position, table, Map.of(), TableParser.parseRemovedOptions(cursor));
+                return new Statement.AlterTable(
+                        position, table, List.of(), Map.of(), TableParser.parseRemovedOptions(cursor));
+            }
+            if (cursor.peekToken().matches("ADD")) {
+                return new Statement.AlterTable(
+                        position, table, TableParser.parseAddedColumns(cursor), Map.of(), List.of());
             }
             if (!cursor.acceptTokens("FORCE")) {
-                throw cursor.createSyntaxError("SET, RESET or FORCE");
+                throw cursor.createSyntaxError("ADD COLUMN, SET, RESET or FORCE");
             }
             List.of("RECOVERY", "IN", "REGION").forEach(cursor::expectToken);
             return new Statement.ForceRecovery(position, table, parseStreamName("region"));

@@ -75,7 +75,21 @@ final class TableParser {
             remainingOptions.put("retention", "unlimited");
         }
         return new TableDefinition(
-                name, new Schema(fields), false, timeColumn, streamColumn, siteColumn, remainingOptions, primaryKey);
+                name, new Schema(fields), false, timeColumn, streamColumn, siteColumn, remainingOptions, primaryKey, 0);
+    }
+
+    /** Parses {@code ADD [COLUMN] [IF NOT EXISTS] name type}, one or more times. */
+    static List<Statement.AddedColumn> parseAddedColumns(TokenCursor cursor) {
+        List<Statement.AddedColumn> columns = new ArrayList<>();
+        do {
+            cursor.expectToken("ADD");
+            cursor.acceptTokens("COLUMN");
+            boolean ifNotExists = cursor.acceptTokens("IF", "NOT", "EXISTS");
+            String name = cursor.readIdentifier("a column name").text();
+            DataType type = TypeParser.parseColumnType(cursor).withNullable(parseNullability(cursor));
+            columns.add(new Statement.AddedColumn(new Field(name, type), ifNotExists));
+        } while (cursor.acceptTokens(","));
+        return columns;
     }
 
     private static boolean parseNullability(TokenCursor cursor) {

@@ -27,11 +27,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the name of a purged query unusable until every node that may have its record has stored the purge or is removed. A reader
- * that resumes by name and time could otherwise get stable rows of both queries. See journal/name-reuse.md.
+ * Tracks the changes of the catalog that some nodes must have stored, unless they are removed.
+ *
+ * <ul>
+ *   <li>The name of a purged query is unusable until then. A reader that resumes by name and time could otherwise get stable rows of both
+ *       queries. See journal/name-reuse.md.
+ *   <li>ADD COLUMN succeeds only then. A sender that starts later could otherwise get the old columns from a node that is cut off, and
+ *       send NULL for a field that it has.
+ * </ul>
  */
-final class PurgeConfirmer {
-    private static final Logger LOG = LoggerFactory.getLogger(PurgeConfirmer.class);
+final class ChangeConfirmer {
+    private static final Logger LOG = LoggerFactory.getLogger(ChangeConfirmer.class);
 
     /** Succeeds once the node has stored every catalog change that was committed before the call. */
     private static final RpcMethod<AdminMethods.Ping, Long> SYNCHRONIZE =
@@ -43,12 +49,12 @@ final class PurgeConfirmer {
     private final ReplicatedCatalog catalog;
     private boolean isScheduled;
 
-    PurgeConfirmer(Endpoint endpoint, ReplicatedCatalog catalog) {
+    ChangeConfirmer(Endpoint endpoint, ReplicatedCatalog catalog) {
         this.endpoint = endpoint;
         this.catalog = catalog;
     }
 
-    /** The voters confirm purges in the background, so that a later outage does not block a name. */
+    /** The voters confirm changes in the background, so that a later outage does not block a name. */
     void start() {
         endpoint.rpc()
                 .register(
@@ -102,6 +108,44 @@ final class PurgeConfirmer {
                                     + String.join(", ", entry.unconfirmedNodes())
                                     + "; use another name, or repeat the statement when each of these nodes is reachable or removed");
         }
+    }
+
+    static void requestColumnConfirmation(CatalogDraft draft, String table, ClusterConfig config) {
+        String key = formatColumnKey(table);
+        draft.putCompanionEntry(
+                ReleasedNameEntry.KIND,
+                key,
+                new ReleasedNameEntry(
+                        key,
+                        config.nodes().stream().map(ClusterConfig.Node::name).toList()));
+    }
+
+    /** Fails with UNAVAILABLE unless every node has stored the columns that the committed {@code statement} names. */
+    CompletableFuture<?> confirmColumns(Statement.AlterTable statement) {
+        return catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
+                .thenCompose(snapshot -> {
+                    ReleasedNameEntry entry = snapshot.find(ReleasedNameEntry.KIND, formatColumnKey(statement.table()));
+                    return entry == null
+                            ? CompletableFuture.completedFuture(true)
+                            : fetchChanges(List.of(entry)).thenApply(changes -> {
+                                List<String> nodes =
+                                        (changes.isEmpty() ? entry : changes.getFirst()).unconfirmedNodes();
+                                if (!nodes.isEmpty()) {
+                                    throw statement
+                                            .position()
+                                            .createError(
+                                                    AustralisException.Code.UNAVAILABLE,
+                                                    "the columns are added, but a sender may still get the earlier ones from "
+                                                            + String.join(", ", nodes)
+                                                            + "; repeat the statement with ADD COLUMN IF NOT EXISTS when each of these nodes is reachable or removed");
+                                }
+                                return true;
+                            });
+                });
+    }
+
+    private static String formatColumnKey(String table) {
+        return "columns/" + table;
     }
 
     private void scheduleRound() {
