@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Timeouts;
 import org.australis.core.time.Timestamps;
@@ -75,7 +78,7 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
                 .mapToLong(scan -> query.getScan(scan.index()).lookback())
                 .max()
                 .orElse(0);
-        includesStage = stage.partitionCount() == 1 && stage.lookback() <= ReplayService.BASE_JOB_DURATION / 10;
+        includesStage = ReplayTask.includesStage(stage);
         areAllScansStateful = stage.inputs().stream()
                 .allMatch(scan -> query.getScan(scan.index()).lookback() > 0);
         minBacklogDuration = timeouts.sessionTimeoutNanos();
@@ -159,6 +162,14 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
         // A scan's windows usually end with a job, but a stage reads its whole lookback again.
         return scanLookback
                 + (includesStage ? 10 * getState().getProgram().getStage().lookback() : 0);
+    }
+
+    @Override
+    public Set<String> findInputRegions() {
+        return union.getInputs().getStreams().scans().stream()
+                .flatMap(scan -> scan.streams().stream())
+                .map(TableEntry.Stream::region)
+                .collect(Collectors.toSet());
     }
 
     @Override
