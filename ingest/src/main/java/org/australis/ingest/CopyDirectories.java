@@ -20,6 +20,8 @@ import org.australis.protocol.source.LogPosition;
  * copy, and its uncommitted entries must not appear in the log of a later one.
  */
 final class CopyDirectories {
+    private static final String ROOT = "ingest";
+
     private final Environment environment;
     private final Storage storage;
 
@@ -75,8 +77,22 @@ final class CopyDirectories {
         storage.delete(getParent(id));
     }
 
+    /** Deletes the copies of {@code table} that were created before {@code minEpoch}. */
+    void deleteEarlierCopies(String table, long minEpoch) {
+        String prefix = getParent(new PartitionId(table, ""));
+        for (String parentName : storage.list(ROOT)) {
+            String parent = ROOT + "/" + parentName;
+            if (parent.startsWith(prefix)) {
+                storage.list(parent).stream()
+                        .filter(name -> Long.parseLong(name, 0, name.indexOf('-'), 10) < minEpoch)
+                        .forEach(name -> storage.delete(parent + "/" + name));
+            }
+        }
+        duplicatedPartitions.keySet().removeIf(id -> id.table().equals(table));
+    }
+
     static String getParent(PartitionId id) {
-        return "ingest/" + URLEncoder.encode(id.table(), StandardCharsets.UTF_8) + "@"
+        return ROOT + "/" + URLEncoder.encode(id.table(), StandardCharsets.UTF_8) + "@"
                 + URLEncoder.encode(id.region(), StandardCharsets.UTF_8);
     }
 }

@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.DroppedTableEntry;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
@@ -67,6 +69,9 @@ public final class IngestService implements LocalPartitions {
 
     /** The restored copies that are not open yet, because their logs are being checked. */
     private final Map<PartitionId, RestoredLogCheck> logChecks = new HashMap<>();
+
+    /** The last drop of each table whose copies this process has deleted. */
+    private final Map<String, DroppedTableEntry> appliedDrops = new HashMap<>();
 
     private final Router router = new Router();
     private Scheduler.@Nullable Timer pollTimer;
@@ -200,7 +205,36 @@ public final class IngestService implements LocalPartitions {
                 .toList();
     }
 
+    private void deleteDroppedCopies(DroppedTableEntry drop) {
+        if (drop.equals(appliedDrops.put(drop.table(), drop))) {
+            return;
+        }
+        Predicate<PartitionId> isOfTable = id -> id.table().equals(drop.table());
+        for (PartitionId id : partitions.keySet().stream().filter(isOfTable).toList()) {
+            LOG.info("Deleting the copy of {}: its table is dropped", id);
+            Objects.requireNonNull(partitions.remove(id)).close();
+        }
+        entries.keySet().removeIf(isOfTable);
+        logChecks.entrySet().stream()
+                .filter(check -> isOfTable.test(check.getKey()))
+                .map(Map.Entry::getValue)
+                .toList()
+                .forEach(RestoredLogCheck::stopWaiting);
+        directories.deleteEarlierCopies(drop.table(), PartitionEntry.computeFirstEpoch(drop.dropCount()));
+    }
+
+    /** Returns whether {@code entry} belongs to the table that this node's catalog has under its name. */
+    private boolean isOfKnownTable(PartitionEntry entry) {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        // Only a member decodes the table, which lists every stream.
+        return snapshot.getEntryVersion(TableEntry.KIND, entry.id().table()) != 0
+                && entry.getGeneration()
+                        == DroppedTableEntry.resolveEntry(snapshot, entry.id().table())
+                                .dropCount();
+    }
+
     private void learnEntries(CatalogSnapshot snapshot) {
+        snapshot.list(DroppedTableEntry.KIND).forEach(this::deleteDroppedCopies);
         snapshot.list(PartitionEntry.KIND).forEach(this::learnEntry);
         partitions.values().forEach(HostedPartition::adoptTable);
     }
@@ -208,9 +242,7 @@ public final class IngestService implements LocalPartitions {
     private PartitionEntry learnEntry(PartitionEntry entry) {
         PartitionId id = entry.id();
         PartitionEntry known = entries.get(id);
-        // Only a member decodes the table, which lists every stream.
-        if (catalog.getSnapshot().getEntryVersion(TableEntry.KIND, id.table()) != 0
-                && (known == null || entry.supersedes(known))) {
+        if (isOfKnownTable(entry) && (known == null || entry.supersedes(known))) {
             entries.put(id, entry);
             boolean isNeeded = entry.members().contains(endpoint.name()) || directories.hasCopy(id);
             if (isNeeded && !partitions.containsKey(id) && !logChecks.containsKey(id)) {
@@ -271,7 +303,13 @@ public final class IngestService implements LocalPartitions {
                     logChecks.remove(entry.id());
                     check.applyResult();
                 }),
-                _ -> openPartition(table, latestEntry.get()),
+                _ -> {
+                    if (isOfKnownTable(entry)) {
+                        openPartition(table, latestEntry.get());
+                    } else {
+                        learnEntries(catalog.getSnapshot());
+                    }
+                },
                 error -> retryOpening(latestEntry.get(), error));
     }
 
@@ -371,7 +409,14 @@ public final class IngestService implements LocalPartitions {
     }
 
     private CompletableFuture<Probes.Status> describeCopy(Probes.Request request) {
-        PartitionEntry latest = request.entry() == null ? null : learnEntry(request.entry());
+        PartitionEntry requested = request.entry();
+        PartitionEntry latest = requested == null ? null : learnEntry(requested);
+        if (requested != null && latest != null && latest.getGeneration() != requested.getGeneration()) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "node " + endpoint.name() + " has another table named "
+                            + request.id().table());
+        }
         Member member = findMember(request.id());
         if (member != null) {
             return member.handleProbe(request.promise());

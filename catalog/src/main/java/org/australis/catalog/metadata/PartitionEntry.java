@@ -33,6 +33,8 @@ public record PartitionEntry(
         Map<String, Long> joinedProcessIds) {
     public static final CatalogKind<PartitionEntry> KIND = new CatalogKind<>("partition", PartitionEntry.class);
 
+    private static final long EPOCHS_PER_GENERATION = 1_000_000;
+
     /** The members of one epoch. */
     public record ReplicaSet(long epoch, List<String> members) {}
 
@@ -42,6 +44,15 @@ public record PartitionEntry(
 
     public PartitionEntry(PartitionId id, long epoch, List<String> members, List<ReplicaSet> predecessors) {
         this(id, epoch, members, predecessors, List.of(), Map.of());
+    }
+
+    public static long computeFirstEpoch(long generation) {
+        return generation * EPOCHS_PER_GENERATION + 1;
+    }
+
+    /** Returns how many tables with streams were dropped under the name of this partition's table, before it was created. */
+    public long getGeneration() {
+        return (epoch - 1) / EPOCHS_PER_GENERATION;
     }
 
     public PartitionEntry createSuccessor(List<String> nextMembers) {

@@ -166,7 +166,13 @@ class AlertStoreTest {
             store.applyEvent(new QueryEvent.Stable(0, Timestamps.END, Batch.EMPTY), 0);
 
             assertThat(formatChanges(store.listPendingChanges())).containsExactly("withdrawn a@1=5");
-            assertThat(store.listPendingChanges().getFirst().row().toBatch().getColumn(2).isNull(0)).isTrue();
+            assertThat(store.listPendingChanges()
+                            .getFirst()
+                            .row()
+                            .toBatch()
+                            .getColumn(2)
+                            .isNull(0))
+                    .isTrue();
             assertThat(store.findQuery()).isEqualTo(wider);
         }
     }

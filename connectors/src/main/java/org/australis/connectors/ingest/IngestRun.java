@@ -88,7 +88,7 @@ final class IngestRun implements AutoCloseable {
         continuity = new Continuity(
                 options.mode(), options.continuity(), options.boundaries().findMaxDisorder(layout), cursor);
         heldRows = new HeldRows(
-                target.getTable(),
+                context.target().getTable(),
                 continuity,
                 rows -> progress.storeRejectedRows(rows, "a correction lacks held rows"));
         cutter = new SegmentCutter(table, continuity, options.continuity().skipsCommittedSpans(), options.mode());

@@ -74,6 +74,7 @@ public final class LocalScript {
             case Statement.DropTable drop -> requireNothingToDrop(drop, drop.name(), drop.ifExists());
             case Statement.DropView drop -> requireNothingToDrop(drop, drop.name(), drop.ifExists());
             case Statement.AlterStream _,
+                    Statement.DropStream _,
                     Statement.AlterSite _,
                     Statement.ForceRecovery _,
                     Statement.ResumeQuery _,

@@ -54,6 +54,9 @@ public final class InputService implements InputProvider {
     private final BufferMemory memory;
 
     private final Map<TableKey, TableInput> tables = new LinkedHashMap<>();
+    /** The inputs of dropped tables, until they have closed their sessions. */
+    private final List<TableInput> droppedTables = new ArrayList<>();
+
     private Scheduler.@Nullable Timer pollTimer;
 
     InputService(Endpoint endpoint, MemberDirectory directory) {
@@ -111,12 +114,17 @@ public final class InputService implements InputProvider {
     }
 
     public void applyCatalog(CatalogSnapshot snapshot) {
-        tables.forEach((key, input) -> {
-            TableEntry entry = snapshot.find(TableEntry.KIND, key.table());
-            if (entry != null) {
-                input.applyTable(entry);
+        tables.entrySet().removeIf(keyedInput -> {
+            TableInput input = keyedInput.getValue();
+            TableEntry entry =
+                    snapshot.find(TableEntry.KIND, keyedInput.getKey().table());
+            if (entry == null || !input.readsTable(entry)) {
+                droppedTables.add(input);
+                return true;
             }
+            input.applyTable(entry);
             input.updateCandidates();
+            return false;
         });
     }
 
@@ -151,8 +159,10 @@ public final class InputService implements InputProvider {
     private void poll() {
         tables.values().forEach(TableInput::poll);
         tables.values().removeIf(TableInput::isUnused);
+        droppedTables.forEach(TableInput::poll);
+        droppedTables.removeIf(TableInput::isUnused);
         memory.evictExpiredBlocks();
-        if (tables.isEmpty() && pollTimer != null) {
+        if (tables.isEmpty() && droppedTables.isEmpty() && pollTimer != null) {
             pollTimer.cancel();
             pollTimer = null;
         }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -124,6 +125,13 @@ final class TableInput {
 
     void scheduleFetches() {
         fetchStarter.scheduleRun();
+    }
+
+    /** Returns whether {@code entry} is a version of this input's table. No stream of a later table of the same name equals an earlier one. */
+    boolean readsTable(TableEntry entry) {
+        List<TableEntry.Stream> streams = table.getStreams();
+        return entry.definition().schema().startsWith(table.getDefinition().schema())
+                && (streams.isEmpty() || entry.streams().stream().findFirst().equals(Optional.of(streams.getFirst())));
     }
 
     boolean isUnused() {

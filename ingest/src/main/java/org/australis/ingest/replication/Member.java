@@ -231,7 +231,9 @@ public final class Member {
     }
 
     public void learnEntry(PartitionEntry entry) {
-        if (closed || !entry.supersedes(getEntry())) {
+        if (closed
+                || !entry.supersedes(getEntry())
+                || entry.getGeneration() != getEntry().getGeneration()) {
             return;
         }
         boolean isNewEpoch = entry.epoch() > getEntry().epoch();

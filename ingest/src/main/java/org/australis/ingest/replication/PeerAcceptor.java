@@ -54,7 +54,10 @@ public final class PeerAcceptor implements SessionHandler {
         if (message instanceof PeerMessage.Hello hello) {
             id = hello.entry().id();
             PartitionEntry latest = directory.learnEntry(hello.entry());
-            if (latest.supersedes(hello.entry())) {
+            if (latest.getGeneration() != hello.entry().getGeneration()) {
+                // One of the two nodes has missed a DROP TABLE.
+                session.close();
+            } else if (latest.supersedes(hello.entry())) {
                 session.send(new PeerMessage.Hello(latest)::write);
             }
             return;

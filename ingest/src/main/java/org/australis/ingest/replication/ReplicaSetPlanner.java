@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.DroppedTableEntry;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
@@ -28,12 +29,14 @@ public final class ReplicaSetPlanner {
     private static final long FAR_MARGIN_NANOS = 10 * Timestamps.MILLISECOND;
 
     private final ClusterConfig config;
+    private final CatalogSnapshot snapshot;
     private final ClusterConfig activeConfig;
     private final RegionTopology topology;
     private final Map<String, Integer> loads = new HashMap<>();
 
     public ReplicaSetPlanner(ClusterConfig config, RegionTopology topology, CatalogSnapshot snapshot) {
         this.config = config;
+        this.snapshot = snapshot;
         this.activeConfig = NodeEntry.retainActiveNodes(snapshot, config);
         this.topology = topology;
         snapshot.list(PartitionEntry.KIND).forEach(entry -> addLoad(entry.members()));
@@ -54,7 +57,14 @@ public final class ReplicaSetPlanner {
         Map<String, Long> processIds = new TreeMap<>();
         members.forEach(node ->
                 processIds.put(node, Objects.requireNonNull(statuses.get(node)).processId()));
-        return new PartitionEntry(id, 1, members, List.of(), List.of(), processIds);
+        return new PartitionEntry(
+                id,
+                PartitionEntry.computeFirstEpoch(
+                        DroppedTableEntry.resolveEntry(snapshot, id.table()).dropCount()),
+                members,
+                List.of(),
+                List.of(),
+                processIds);
     }
 
     /** Makes later choices avoid these nodes. A primary does more work than a backup. */

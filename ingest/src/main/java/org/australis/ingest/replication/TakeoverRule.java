@@ -55,7 +55,8 @@ final class TakeoverRule {
 
     /** A process that has run since before the first set was recorded has every entry of that set, also before its first commit. */
     private static boolean isFoundingProcess(PartitionEntry entry, Probes.Status witness) {
-        return entry.epoch() == 1 && entry.joinedProcessIds().containsValue(witness.processId());
+        return entry.epoch() == PartitionEntry.computeFirstEpoch(entry.getGeneration())
+                && entry.joinedProcessIds().containsValue(witness.processId());
     }
 
     /** Returns the epoch of the last term with two entries. A primary without witnesses logs the restore time as its second. */

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.Transaction;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>The name of a purged query is unusable until then. A reader that resumes by name and time could otherwise get stable rows of both
  *       queries. See journal/name-reuse.md.
+ *   <li>So is that of a dropped table, whose members could otherwise acknowledge the rows of its successor.
  *   <li>ADD COLUMN succeeds only then. A sender that starts later could otherwise get the old columns from a node that is cut off, and
  *       send NULL for a field that it has.
  * </ul>
@@ -83,11 +85,13 @@ final class ChangeConfirmer {
                         .toList();
     }
 
-    /** Updates the entries of the queries that {@code statements} create. {@link #requireConfirmedPurge} then decides. */
+    /** Updates the entries of the tables and queries that {@code statements} create. {@link #requireConfirmedRelease} then decides. */
     CompletableFuture<?> confirmPurges(CatalogDraft draft, List<Statement> statements) {
         Set<String> keys = statements.stream()
-                .filter(Statement.CreateQuery.class::isInstance)
-                .map(statement -> QueryEntry.KIND.toKey(((Statement.CreateQuery) statement).name()))
+                .filter(statement ->
+                        statement instanceof Statement.CreateQuery || statement instanceof Statement.CreateTable)
+                .map(statement -> Objects.requireNonNull(ScriptGuard.findTarget(statement)))
+                .map(target -> target.kind().toKey(target.name()))
                 .collect(Collectors.toSet());
         return fetchChanges(listPendingEntries(draft.getSnapshot()).stream()
                         .filter(entry -> keys.contains(entry.key()))
@@ -96,17 +100,15 @@ final class ChangeConfirmer {
                         entries.forEach(entry -> draft.putCompanionEntry(ReleasedNameEntry.KIND, entry.key(), entry)));
     }
 
-    /** Throws UNAVAILABLE if a node may still serve an earlier query of this name. */
-    static void requireConfirmedPurge(CatalogSnapshot snapshot, Statement.CreateQuery statement) {
-        ReleasedNameEntry entry = snapshot.find(ReleasedNameEntry.KIND, QueryEntry.KIND.toKey(statement.name()));
+    /** Throws UNAVAILABLE if a node may still serve an earlier object of this name. */
+    static void requireConfirmedRelease(CatalogSnapshot snapshot, CatalogKind<?> kind, String name) {
+        ReleasedNameEntry entry = snapshot.find(ReleasedNameEntry.KIND, kind.toKey(name));
         if (entry != null && !entry.unconfirmedNodes().isEmpty()) {
-            throw statement
-                    .position()
-                    .createError(
-                            AustralisException.Code.UNAVAILABLE,
-                            "the purged query '" + statement.name() + "' may still be served by "
-                                    + String.join(", ", entry.unconfirmedNodes())
-                                    + "; use another name, or repeat the statement when each of these nodes is reachable or removed");
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "the purged " + kind.prefix() + " '" + name + "' may still be served by "
+                            + String.join(", ", entry.unconfirmedNodes())
+                            + "; use another name, or repeat the statement when each of these nodes is reachable or removed");
         }
     }
 

@@ -50,7 +50,10 @@ final class QueryCreator {
                                             + "' is still kept; run DROP QUERY " + name + " PURGE first"
                                     : "a query named '" + name + "' already exists");
         }
-        ChangeConfirmer.requireConfirmedPurge(draft.getSnapshot(), statement);
+        statement.position().locateErrors(() -> {
+            ChangeConfirmer.requireConfirmedRelease(draft.getSnapshot(), QueryEntry.KIND, name);
+            return name;
+        });
         if (statement.options().boundary().isPresent()) {
             throw statement
                     .position()

@@ -2,12 +2,11 @@ package org.australis.node.admin;
 
 import java.util.List;
 import org.australis.catalog.CatalogKind;
-import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.DroppedTableEntry;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
-import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.RestoreEntry;
 import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.catalog.metadata.TableEntry;
@@ -47,14 +46,17 @@ final class SchemaEditor {
             case Statement.AlterTable change -> alterTable(change);
             case Statement.DropQuery drop -> dropQuery(drop);
             case Statement.DropView drop -> dropView(drop);
-            case Statement.DropTable drop -> dropTable(drop);
+
             default -> throw new IllegalArgumentException("not a schema change: " + statement);
         });
     }
 
     private String createTable(TableDefinition definition) {
         draft.requireUnusedName(definition.name());
-        draft.putEntry(TableEntry.KIND, definition.name(), new TableEntry(definition, 0, List.of()));
+        ChangeConfirmer.requireConfirmedRelease(draft.getSnapshot(), TableEntry.KIND, definition.name());
+        long membershipVersion = DroppedTableEntry.resolveEntry(draft.getSnapshot(), definition.name())
+                .nextMembershipVersion();
+        draft.putEntry(TableEntry.KIND, definition.name(), new TableEntry(definition, membershipVersion, List.of()));
         RestoreHoldEntry hold = draft.getSnapshot().find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME);
         if (hold != null) {
             draft.putEntry(RestoreEntry.KIND, RestoreEntry.NAME, new RestoreEntry(hold.time()));
@@ -114,7 +116,7 @@ final class SchemaEditor {
         return failureCount;
     }
 
-    private String dropQuery(Statement.DropQuery drop) {
+    String dropQuery(Statement.DropQuery drop) {
         QueryEntry query = draft.getSnapshot().find(QueryEntry.KIND, drop.name());
         if (query == null) {
             return reportAbsence(QueryEntry.KIND, drop.name(), drop.ifExists());
@@ -150,7 +152,7 @@ final class SchemaEditor {
         return "dropped query " + drop.name() + "; its record is kept";
     }
 
-    private String dropView(Statement.DropView drop) {
+    String dropView(Statement.DropView drop) {
         if (draft.findViewText(drop.name()) == null) {
             return reportAbsence(ViewEntry.KIND, drop.name(), drop.ifExists());
         }
@@ -167,33 +169,6 @@ final class SchemaEditor {
         return "dropped view " + drop.name();
     }
 
-    private String dropTable(Statement.DropTable drop) {
-        String name = drop.name();
-        CatalogSnapshot snapshot = draft.getSnapshot();
-        TableEntry table = snapshot.find(TableEntry.KIND, name);
-        if (table == null) {
-            return reportAbsence(TableEntry.KIND, name, drop.ifExists());
-        }
-        if (!table.streams().isEmpty()) {
-            throw new AustralisException(Code.CONFLICT, "table '" + name + "' has streams, so it cannot be dropped");
-        }
-        requireNoDependentView(name);
-        for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
-            if (query.plan().referenceTables().contains(name)
-                    || query.plan().scans().stream()
-                            .anyMatch(scan -> scan.table().equals(name))) {
-                throw new AustralisException(
-                        Code.CONFLICT,
-                        "query '" + query.resolveQueryName() + "' reads '" + name + "'; drop it with PURGE first");
-            }
-        }
-        draft.deleteEntry(TableEntry.KIND, name);
-        draft.deleteEntry(TableIdentityEntry.KIND, name);
-        draft.deleteEntry(ReferenceTableEntry.KIND, name);
-        draft.releaseName(TableEntry.KIND, name, List.of());
-        return "dropped table " + name;
-    }
-
     private void requireNoDependentView(String name) {
         for (ViewEntry view : draft.getSnapshot().list(ViewEntry.KIND)) {
             if (view.dependencies().contains(name)) {
@@ -203,7 +178,7 @@ final class SchemaEditor {
         }
     }
 
-    private static String reportAbsence(CatalogKind<?> kind, String name, boolean ifExists) {
+    static String reportAbsence(CatalogKind<?> kind, String name, boolean ifExists) {
         AustralisException error = kind.createNotFoundError(name);
         if (!ifExists) {
             throw error;

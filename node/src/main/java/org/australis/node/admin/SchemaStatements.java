@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.DroppedStreamsEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.ViewEntry;
@@ -64,8 +66,12 @@ final class SchemaStatements {
                 : commit;
     }
 
-    /** Such a statement forms a group of its own, since it waits for every node. */
-    static boolean addsColumns(Statement statement) {
+    /** Returns whether {@code statement} forms a group of its own, since it or the next one waits for other nodes to store its change. */
+    static boolean needsOwnTransaction(Statement statement) {
+        return addsColumns(statement) || statement instanceof Statement.DropTable;
+    }
+
+    private static boolean addsColumns(Statement statement) {
         return statement instanceof Statement.AlterTable change
                 && !change.addedColumns().isEmpty();
     }
@@ -106,6 +112,13 @@ final class SchemaStatements {
     private CompletableFuture<Outcome> changeObjects(
             List<Statement> statements, CatalogDraft draft, CompletableFuture<Set<String>> probe) {
         Statement first = statements.getFirst();
+        if (first instanceof Statement.DropTable drop) {
+            TableDropper dropper = new TableDropper(drop, draft, createEditor(draft));
+            return TableDropper.fetchStreams(streams, draft.getSnapshot(), drop)
+                    .thenCompose(statuses -> endpoint.scheduler()
+                            .offload(() -> drop.position().locateErrors(() -> dropper.dropTable(statuses))))
+                    .thenApply(message -> createOutcome(List.of(message)));
+        }
         if (isReplacement(first) && hasExistingTarget(first, draft.getSnapshot())) {
             return first instanceof Statement.CreateQuery query
                     ? replaceQuery(query, draft.getSnapshot().get(QueryEntry.KIND, query.name()), draft, probe)
@@ -161,6 +174,24 @@ final class SchemaStatements {
         };
     }
 
+    /** Records that a stream which has been closed is dropped. */
+    CompletableFuture<StatementResult> markStreamDropped(Statement.DropStream statement, ScriptGuard guard) {
+        return guard.commitDraft(committer, List.of(statement), draft -> {
+            Set<String> names = new TreeSet<>(DroppedStreamsEntry.findNames(draft.getSnapshot(), statement.table()));
+            if (draft.findTable(statement.table()) != null && names.add(statement.name())) {
+                draft.putCompanionEntry(
+                        DroppedStreamsEntry.KIND, statement.table(), new DroppedStreamsEntry(List.copyOf(names)));
+            }
+            return CompletableFuture.completedFuture(
+                    StatementResults.createMessage("dropped stream '" + statement.name() + "'; its rows are kept"));
+        });
+    }
+
+    private SchemaEditor createEditor(CatalogDraft draft) {
+        return new SchemaEditor(
+                draft, endpoint.config(), endpoint.environment().clock().wallNanos());
+    }
+
     private static Outcome createOutcome(List<String> messages) {
         return new Outcome(
                 messages.stream().map(StatementResults::createMessage).toList(), null);
@@ -186,8 +217,7 @@ final class SchemaStatements {
 
     private Outcome applyStatements(
             List<Statement> statements, CatalogDraft draft, InputTimes inputTimes, Set<String> unreachableNodes) {
-        SchemaEditor editor = new SchemaEditor(
-                draft, endpoint.config(), endpoint.environment().clock().wallNanos());
+        SchemaEditor editor = createEditor(draft);
         QueryCreator queryCreator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         Redeployment redeployment = new Redeployment(draft, endpoint.config());
         List<StatementResult> results = new ArrayList<>();

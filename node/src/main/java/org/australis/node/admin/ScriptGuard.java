@@ -269,6 +269,7 @@ final class ScriptGuard {
             case Statement.CreateTable create ->
                 new Target(TableEntry.KIND, create.definition().name());
             case Statement.AlterTable alter -> new Target(TableEntry.KIND, alter.table());
+            case Statement.DropStream drop -> new Target(TableEntry.KIND, drop.table());
             case Statement.DropTable drop -> new Target(TableEntry.KIND, drop.name());
             case Statement.CreateView create -> new Target(ViewEntry.KIND, create.name());
             case Statement.DropView drop -> new Target(ViewEntry.KIND, drop.name());

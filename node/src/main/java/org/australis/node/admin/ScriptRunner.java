@@ -62,6 +62,7 @@ final class ScriptRunner {
     static boolean needsCoordinator(Statement statement) {
         return isSchemaChange(statement)
                 || statement instanceof Statement.CreateStream
+                || statement instanceof Statement.DropStream
                 || statement instanceof Statement.ExplainSelect;
     }
 
@@ -156,6 +157,16 @@ final class ScriptRunner {
                         .thenCompose(snapshot ->
                                 streamStatements.createStreams(castAll(group, Statement.CreateStream.class), snapshot));
             case Statement.AlterStream _ -> streamStatements.alterStreams(castAll(group, Statement.AlterStream.class));
+            case Statement.DropStream drop ->
+                readAuthorizedState(guard)
+                        .thenCompose(snapshot ->
+                                drop.ifExists() && !StreamStatements.hasStreams(snapshot, List.of(drop.toClose()))
+                                        ? CompletableFuture.completedFuture(StatementResults.createMessage(
+                                                "table '" + drop.table() + "' has no stream '" + drop.name() + "'"))
+                                        : streamStatements
+                                                .alterStreams(List.of(drop.toClose()))
+                                                .thenCompose(_ -> schemaStatements.markStreamDropped(drop, guard)))
+                        .thenApply(List::of);
             case Statement.AlterSite site -> streamStatements.alterSite(site);
             case Statement.ForceRecovery recovery ->
                 readAuthorizedState(guard).thenCompose(snapshot -> streamStatements.forceRecovery(recovery, snapshot));
@@ -226,8 +237,8 @@ final class ScriptRunner {
         }
         return isSchemaChange(first)
                 && isSchemaChange(next)
-                && !SchemaStatements.addsColumns(first)
-                && !SchemaStatements.addsColumns(next);
+                && !SchemaStatements.needsOwnTransaction(first)
+                && !SchemaStatements.needsOwnTransaction(next);
     }
 
     /** A group ends before it uses the name of a query that it confirmer, since other nodes can confirm a purge only after its transaction. */

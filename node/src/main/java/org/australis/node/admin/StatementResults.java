@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.DroppedStreamsEntry;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
@@ -66,7 +67,7 @@ final class StatementResults {
                 createTable(
                         List.of("table", "name", "site", "region", "start"),
                         snapshot.list(TableEntry.KIND).stream()
-                                .flatMap(table -> table.streams().stream()
+                                .flatMap(table -> DroppedStreamsEntry.listRemainingStreams(snapshot, table).stream()
                                         .map(stream -> List.of(
                                                 table.definition().name(),
                                                 stream.name(),
@@ -125,7 +126,8 @@ final class StatementResults {
         return List.of(
                 definition.name(),
                 kind,
-                Integer.toString(table.streams().size()),
+                Integer.toString(DroppedStreamsEntry.listRemainingStreams(snapshot, table)
+                        .size()),
                 definition.schema().fields().stream()
                         .map(field -> field.name() + " " + field.type())
                         .collect(Collectors.joining(", ")));

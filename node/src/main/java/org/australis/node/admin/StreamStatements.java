@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.DroppedStreamsEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
@@ -51,7 +52,16 @@ final class StreamStatements {
         List<NewStream> newStreams = new ArrayList<>();
         Set<String> names =
                 table.streams().stream().map(TableEntry.Stream::name).collect(Collectors.toCollection(HashSet::new));
+        Set<String> droppedNames = DroppedStreamsEntry.findNames(snapshot, first.table());
         for (Statement.CreateStream statement : statements) {
+            if (droppedNames.contains(statement.name())) {
+                throw statement
+                        .position()
+                        .createError(
+                                AustralisException.Code.CONFLICT,
+                                "stream '" + statement.name()
+                                        + "' was dropped, and its rows keep that name; use another one");
+            }
             if (!names.add(statement.name()) && statement.onExisting() == Statement.OnExisting.SKIP) {
                 continue;
             }
@@ -78,7 +88,10 @@ final class StreamStatements {
     }
 
     /** See {@link StreamAdministration#recordVersions}. It omits the streams that this node's copy lacks, which the script may create. */
-    CompletableFuture<?> recordVersions(List<Statement> statements) {
+    CompletableFuture<?> recordVersions(List<Statement> script) {
+        List<Statement> statements = script.stream()
+                .map(statement -> statement instanceof Statement.DropStream drop ? drop.toClose() : statement)
+                .toList();
         if (statements.stream()
                 .noneMatch(statement ->
                         statement instanceof Statement.AlterStream || statement instanceof Statement.AlterSite)) {
@@ -149,7 +162,7 @@ final class StreamStatements {
         });
     }
 
-    private static boolean hasStreams(CatalogSnapshot snapshot, List<Statement.AlterStream> statements) {
+    static boolean hasStreams(CatalogSnapshot snapshot, List<Statement.AlterStream> statements) {
         TableEntry table = snapshot.find(TableEntry.KIND, statements.getFirst().table());
         return table != null
                 && table.streams().stream()

@@ -88,8 +88,16 @@ public sealed interface Statement {
     /** DROP VIEW. */
     record DropView(Position position, String name, boolean ifExists) implements Statement {}
 
+    /** DROP STREAM. */
+    record DropStream(Position position, String name, String table, boolean ifExists) implements Statement {
+        public AlterStream toClose() {
+            return new AlterStream(position, name, table, StreamAction.CLOSE);
+        }
+    }
+
     /** DROP TABLE. */
-    record DropTable(Position position, String name, boolean ifExists) implements Statement {}
+    record DropTable(Position position, String name, boolean ifExists, boolean cascade, boolean purge)
+            implements Statement {}
 
     /** EXPLAIN ANALYZE of an existing query. */
     record AnalyzeQuery(Position position, String name) implements Statement {}

@@ -259,9 +259,20 @@ public final class StatementParser {
         }
         if (cursor.acceptTokens("TABLE") || cursor.acceptTokens("REFERENCE", "TABLE")) {
             boolean ifExists = cursor.acceptTokens("IF", "EXISTS");
-            return new Statement.DropTable(position, parseObjectName("table"), ifExists);
+            return new Statement.DropTable(
+                    position,
+                    parseObjectName("table"),
+                    ifExists,
+                    cursor.acceptTokens("CASCADE"),
+                    cursor.acceptTokens("PURGE"));
         }
-        throw cursor.createSyntaxError("QUERY, VIEW or TABLE");
+        if (cursor.acceptTokens("STREAM")) {
+            boolean ifExists = cursor.acceptTokens("IF", "EXISTS");
+            String name = parseStreamName("stream");
+            cursor.expectToken("FROM");
+            return new Statement.DropStream(position, name, parseObjectName("table"), ifExists);
+        }
+        throw cursor.createSyntaxError("QUERY, VIEW, TABLE or STREAM");
     }
 
     private Statement parseExplain(Position position) {

@@ -120,7 +120,7 @@ class StatementParserTest {
                 .isEqualTo(new Statement.AlterSite(START, "24", null, Statement.StreamAction.CLOSE));
         assertThat(parseStatement("DROP QUERY q PURGE")).isEqualTo(new Statement.DropQuery(START, "q", false, true));
         assertThat(parseStatement("DROP VIEW IF EXISTS v")).isEqualTo(new Statement.DropView(START, "v", true));
-        assertThat(parseStatement("DROP TABLE t")).isEqualTo(new Statement.DropTable(START, "t", false));
+        assertThat(parseStatement("DROP TABLE t")).isEqualTo(new Statement.DropTable(START, "t", false, false, false));
         assertThat(parseStatement("EXPLAIN Q;;")).isEqualTo(new Statement.ExplainQuery(START, "q"));
         assertThat(parseStatement("show streams")).isEqualTo(new Statement.Show(START, Statement.ShowTarget.STREAMS));
         assertThat(StatementParser.parseScript(" -- nothing\n")).isEmpty();
