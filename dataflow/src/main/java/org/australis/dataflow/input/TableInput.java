@@ -14,6 +14,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.io.Scheduler;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Expression;
@@ -70,9 +71,10 @@ final class TableInput {
 
     ScanReader openReader(ScanScope scope, ScanReader.Listener listener) {
         applyTable(scope.table());
-        updateDemand(
-                Stream.concat(listScopes().stream(), Stream.of(scope)).toList(),
-                demand.version().selection().contains(scope.selection()));
+        boolean keepsSelection = demand.version().selection().contains(scope.selection());
+        if (!keepsSelection || scope.deadlineNanos() < demand.deadlineNanos() || releaseNanos != Long.MAX_VALUE) {
+            updateDemand(Stream.concat(listScopes().stream(), Stream.of(scope)).toList(), keepsSelection);
+        }
         StreamSet streams = new StreamSet();
         scope.streams().forEach(stream -> streams.set(table.findIndex(stream)));
         ReaderGroup group = groupsByKey.computeIfAbsent(
@@ -85,9 +87,12 @@ final class TableInput {
                 _ -> createGroup(scope));
         TableReader reader =
                 new TableReader(this, scope, group, demand.version().number(), resources, listener);
-        readersByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(reader);
+        List<TableReader> readers = readersByGroup.computeIfAbsent(group, _ -> new ArrayList<>());
+        readers.add(reader);
         group.addListener(listener);
-        updateCandidates();
+        if (scope.queryId() <= readers.getFirst().getScope().queryId()) {
+            updateCandidates();
+        }
         changeReporter.scheduleRun();
         return reader;
     }
@@ -121,6 +126,16 @@ final class TableInput {
         findMinimums(reader -> reader.getScope().queryId())
                 .forEach((partition, queryId) ->
                         partition.getLinks().setCandidates(directory.listCandidates(partition.getId(), queryId)));
+    }
+
+    Scheduler getScheduler() {
+        return endpoint.scheduler();
+    }
+
+    /** Returns the most rows of a read by a cohort. All of its scans share them, and they may take about a 64th of the heap. */
+    int computePacedRowCount(int maxRowCount) {
+        return Math.clamp(
+                endpoint.capacities().heapBytes() / 64 / StepSizer.BYTES_PER_ROW, maxRowCount, 64 * maxRowCount);
     }
 
     void scheduleFetches() {
