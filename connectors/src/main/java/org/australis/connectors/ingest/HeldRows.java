@@ -51,12 +51,13 @@ final class HeldRows {
     }
 
     /** Adds the rows from {@code boundary} on of the spool of an ended run. Call it for the older spools first. */
-
     void addRecoveredRows(
             RunDirectory.InputState input,
             @Nullable Overlap overlap,
-            Batch spooledRows, long boundary, boolean hasUncomparedRows) {
- Batch rows = spooledRows.conformTo(table.schema());
+            Batch spooledRows,
+            long boundary,
+            boolean hasUncomparedRows) {
+        Batch rows = spooledRows.conformTo(table.schema());
         resumeBoundary = Math.min(resumeBoundary, boundary);
         String inputId = Objects.requireNonNullElse(input.inputId(), "");
         if (inputId.equals(continuity.getInputId())) {
