@@ -47,8 +47,12 @@ record TableDropper(Statement.DropTable statement, CatalogDraft draft, SchemaEdi
         if (!statement.cascade() || !statement.purge()) {
             requireFinishedStreams(table, confirmedStreams);
         }
+        List<String> viewNames = listViews();
         List<String> dependents = new ArrayList<>(purgeQueries());
-        dependents.addAll(dropViews());
+        for (String viewName : viewNames) {
+            editor.dropView(new Statement.DropView(statement.position(), viewName, false));
+            dependents.add("view " + viewName);
+        }
         List<PartitionEntry> partitions = PartitionCaller.listPartitions(draft.getSnapshot(), name);
         if (!partitions.isEmpty()) {
             // A fence can be open at the next membership version.
@@ -123,8 +127,8 @@ record TableDropper(Statement.DropTable statement, CatalogDraft draft, SchemaEdi
         return names.stream().map(name -> "query " + name).toList();
     }
 
-    /** A view has more dependencies than each view that it reads, so this order drops the readers first. */
-    private List<String> dropViews() {
+    /** A view has more dependencies than each view that it reads, so this order has the readers first. */
+    private List<String> listViews() {
         List<String> names = draft.getSnapshot().list(ViewEntry.KIND).stream()
                 .filter(view -> view.dependencies().contains(statement.name()))
                 .sorted(Comparator.comparingInt(view -> -view.dependencies().size()))
@@ -135,7 +139,6 @@ record TableDropper(Statement.DropTable statement, CatalogDraft draft, SchemaEdi
                     Code.CONFLICT,
                     "view '" + names.getFirst() + "' reads '" + statement.name() + "'; drop it first, or use CASCADE");
         }
-        names.forEach(name -> editor.dropView(new Statement.DropView(statement.position(), name, false)));
-        return names.stream().map(name -> "view " + name).toList();
+        return names;
     }
 }
