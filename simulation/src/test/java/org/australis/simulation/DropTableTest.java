@@ -38,7 +38,7 @@ class DropTableTest {
                 .hasMessageContaining("was dropped");
         assertThatThrownBy(() -> executeStatement("DROP TABLE readings CASCADE"))
                 .hasMessageContaining("has rows");
-        assertThatThrownBy(() -> executeStatement("DROP TABLE readings PURGE")).hasMessageContaining("query 'q' reads");
+        assertThatThrownBy(() -> executeStatement("DROP TABLE readings PURGE")).hasMessageContaining("view 'w' reads");
 
         assertThat(executeStatement(DROP_TABLE)).isEqualTo("dropped table readings, with query q, view w, view v");
         script.world.runFor(5 * SECOND);
