@@ -26,6 +26,7 @@ import org.australis.engine.PipelineOptions;
 import org.australis.engine.ScanSelections;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Placement;
+import org.australis.engine.plan.PlanFusion;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.explain.PlanDescriber;
@@ -109,6 +110,13 @@ final class QueryVerifier implements AutoCloseable {
                 if (placement == Placement.STAGED) {
                     assertThat(TestTables.planQuery(select, Placement.SCATTERED, parallelism))
                             .isEqualTo(plan);
+                    QueryPlan fusedPlan = PlanFusion.fuseStages(plan);
+                    verifyStructure(fusedPlan);
+                    digests.add(RowHash.computeDigest(runFromStart(fusedPlan, Timestamps.BEGINNING)));
+                    startDigests.add(RowHash.computeDigest(runFromStart(fusedPlan, start)));
+                    if (parallelism == 1 && plan.stages().size() > 1) {
+                        verifyLookbacks(fusedPlan, new QueryPlan.StageInput(false, 0), description);
+                    }
                 }
             }
         }

@@ -6,6 +6,7 @@ import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.input.InputProvider;
 import org.australis.dataflow.replay.ReplayService;
+import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.stage.StageRuntime;
 import org.australis.dataflow.step.StepResources;
 import org.australis.transport.Endpoint;
@@ -20,6 +21,12 @@ public final class HeadHost {
         this.replay = replay;
         context = new HeadContext(endpoint.environment(), resources, input);
         chains = new ChainHost(endpoint, resources, context.loopBudget());
+    }
+
+    /** Starts a fallback head of {@code query}, which has one stage. It reads {@code input}, and has output from {@code start} on. */
+    public FallbackRun startFallbackRun(
+            DeployedQuery query, InputProvider input, FallbackStart.Position start, StageOutput output) {
+        return new FallbackRun(context.withNewTicker().withInput(input), query, start, output);
     }
 
     /** Returns the runtime of a replica of the fragment {@code id} of {@code query}. */

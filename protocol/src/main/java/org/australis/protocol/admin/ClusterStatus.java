@@ -149,6 +149,7 @@ public record ClusterStatus(
             List<Blocker> blockers,
             List<StageStatus> stages,
             List<FragmentStatus> fragments,
+            List<FallbackStatus> fallbackHeads,
             long scanErrorCount,
             String planProblem) {
         /** Returns the failed expression evaluations of its scans and stages. Of each fragment's replicas, one counts. */
@@ -171,6 +172,15 @@ public record ClusterStatus(
                     .orElse(null);
         }
     }
+
+    /** A running fallback head, which computes tentative output for subscribers that reach no chain. Its state is tentative or stalled. */
+    public record FallbackStatus(
+            long queryId,
+            String node,
+            FeedState state,
+            int subscriberCount,
+            long liveFrontier,
+            List<MissingInput> missing) {}
 
     /**
      * How far a correction has come.
