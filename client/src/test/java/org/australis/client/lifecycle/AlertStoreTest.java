@@ -153,6 +153,30 @@ class AlertStoreTest {
         assertThat(getStateFile()).hasContent("notes");
     }
 
+    @Test
+    void openAlertGetsNullInAnAppendedColumn() throws IOException {
+        try (AlertStore store = openStore(1)) {
+            store.applyEvent(parseEvent("tentative 0 2 a@1=5"), 0);
+            store.acknowledgeChanges(1);
+        }
+        Schema widerSchema = SCHEMA.append(List.of(new Field("width", DataType.INT)));
+        QueryDescription wider = new QueryDescription(1, "q", widerSchema, List.of(0), 0, 1, false, 0, List.of());
+        try (AlertStore store = openStore(1)) {
+            store.bindQuery(wider);
+            store.applyEvent(new QueryEvent.Stable(0, Timestamps.END, Batch.EMPTY), 0);
+
+            assertThat(formatChanges(store.listPendingChanges())).containsExactly("withdrawn a@1=5");
+            assertThat(store.listPendingChanges()
+                            .getFirst()
+                            .row()
+                            .toBatch()
+                            .getColumn(2)
+                            .isNull(0))
+                    .isTrue();
+            assertThat(store.findQuery()).isEqualTo(wider);
+        }
+    }
+
     private Path getStateFile() {
         return directory.resolve("state");
     }

@@ -234,13 +234,19 @@ public final class StatementParser {
         if (cursor.acceptTokens("TABLE")) {
             String table = parseObjectName("table");
             if (cursor.acceptTokens("SET")) {
-                return new Statement.AlterTable(position, table, TableParser.parseChangedOptions(cursor), List.of());
+                return new Statement.AlterTable(
+                        position, table, List.of(), TableParser.parseChangedOptions(cursor), List.of());
             }
             if (cursor.acceptTokens("RESET")) {
-                return new Statement.AlterTable(position, table, Map.of(), TableParser.parseRemovedOptions(cursor));
+                return new Statement.AlterTable(
+                        position, table, List.of(), Map.of(), TableParser.parseRemovedOptions(cursor));
+            }
+            if (cursor.peekToken().matches("ADD")) {
+                return new Statement.AlterTable(
+                        position, table, TableParser.parseAddedColumns(cursor), Map.of(), List.of());
             }
             if (!cursor.acceptTokens("FORCE")) {
-                throw cursor.createSyntaxError("SET, RESET or FORCE");
+                throw cursor.createSyntaxError("ADD COLUMN, SET, RESET or FORCE");
             }
             List.of("RECOVERY", "IN", "REGION").forEach(cursor::expectToken);
             return new Statement.ForceRecovery(position, table, parseStreamName("region"));
@@ -264,9 +270,20 @@ public final class StatementParser {
         }
         if (cursor.acceptTokens("TABLE") || cursor.acceptTokens("REFERENCE", "TABLE")) {
             boolean ifExists = cursor.acceptTokens("IF", "EXISTS");
-            return new Statement.DropTable(position, parseObjectName("table"), ifExists);
+            return new Statement.DropTable(
+                    position,
+                    parseObjectName("table"),
+                    ifExists,
+                    cursor.acceptTokens("CASCADE"),
+                    cursor.acceptTokens("PURGE"));
         }
-        throw cursor.createSyntaxError("QUERY, VIEW or TABLE");
+        if (cursor.acceptTokens("STREAM")) {
+            boolean ifExists = cursor.acceptTokens("IF", "EXISTS");
+            String name = parseStreamName("stream");
+            cursor.expectToken("FROM");
+            return new Statement.DropStream(position, name, parseObjectName("table"), ifExists);
+        }
+        throw cursor.createSyntaxError("QUERY, VIEW, TABLE or STREAM");
     }
 
     private Statement parseExplain(Position position) {
