@@ -44,8 +44,11 @@ final class OutputExpansion {
                         : findSafeReductionDuration(node, inputDuration);
             case PlanNode.GroupAggregate _, PlanNode.TopN _ -> findSafeReductionDuration(node, inputDuration);
             case PlanNode.Calc calc when widensRows(calc) -> Math.min(inputDuration, findOutputPeriod(calc));
-            case PlanNode.Over _, PlanNode.OrderedOver _ ->
-                appendsText(node) || multipliesColumns(node)
+            // Each update repeats the text that its key holds once.
+            case PlanNode.RunningAggregate _, PlanNode.RunningTopN _
+            when hasText(node, 0) || multipliesColumns(node) -> 0;
+            case PlanNode.Over _, PlanNode.OrderedOver _, PlanNode.RunningOver _ ->
+                hasText(node, node.inputs().getFirst().schema().size()) || multipliesColumns(node)
                         ? Math.min(inputDuration, findOutputPeriod(node))
                         : inputDuration;
             default -> node.properties().multipliesRows() ? 0 : inputDuration;
@@ -75,9 +78,9 @@ final class OutputExpansion {
         return calls.stream().anyMatch(call -> call.kind() == AggregateCall.Kind.ARRAY_AGG);
     }
 
-    private static boolean appendsText(PlanNode node) {
+    private static boolean hasText(PlanNode node, int firstColumn) {
         Schema schema = node.schema();
-        return IntStream.range(node.inputs().getFirst().schema().size(), schema.size())
+        return IntStream.range(firstColumn, schema.size())
                 .anyMatch(column -> schema.getType(column).physicalType() == PhysicalType.BYTES);
     }
 

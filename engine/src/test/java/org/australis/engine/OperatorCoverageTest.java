@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.DataType;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.aggregate.ReferenceAggregates;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.operator.OperatorHarness;
@@ -80,6 +81,19 @@ class OperatorCoverageTest {
         nodes.add(new PlanNode.OrderedOver(INPUT, TIME, KEYS, ORDER, precedingCalls));
         nodes.add(new PlanNode.OrderedOver(INPUT, TIME, TIME_KEYS, ORDER, partitionCalls));
         nodes.add(new PlanNode.IntervalJoin(INPUT, SECOND_INPUT, JoinType.LEFT, KEYS, KEYS, TIME, TIME, -1, 1, null));
+        nodes.add(new PlanNode.StartFilter(INPUT));
+        List<AggregateCall> runningCalls = calls.stream()
+                .filter(call -> call.kind() != AggregateCall.Kind.ARRAY_AGG)
+                .toList();
+        List<SortKey> timeOrder = List.of(new SortKey(RandomRows.TIME, false, false), ORDER.getFirst());
+        for (long stateTtl : List.of(2L, Timestamps.END)) {
+            nodes.add(new PlanNode.RunningAggregate(INPUT, KEYS, runningCalls, stateTtl));
+            nodes.add(new PlanNode.RunningTopN(INPUT, KEYS, ORDER, stateTtl == Timestamps.END ? 3 : 1, stateTtl));
+            for (RowFrame frame :
+                    List.of(new RowFrame(-RowFrame.UNBOUNDED, 0, true), new RowFrame(-RowFrame.UNBOUNDED, -1, false))) {
+                nodes.add(new PlanNode.RunningOver(INPUT, TIME, KEYS, timeOrder, frame, runningCalls, stateTtl));
+            }
+        }
         nodes.add(new PlanNode.ReferenceJoin(INPUT, "r", RandomRows.SCHEMA, JoinType.LEFT, KEYS, KEYS, null));
         PairLimit limit = new PairLimit(
                 List.of(new PairLimit.Term(

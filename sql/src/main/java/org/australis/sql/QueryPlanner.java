@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
@@ -41,8 +42,9 @@ public final class QueryPlanner {
     private QueryPlanner() {}
 
     public static QueryPlan plan(SqlText select, SqlCatalog catalog, PlannerOptions options) {
-        BoundQuery query = new NameResolver(catalog).bindQuery(select);
-        OperatorTree tree = OperatorPlanner.planQuery(query.relation(), query.schema(), select.start());
+        BoundQuery query = NameResolver.createForQuery(catalog, options.isMaterializedView())
+                .bindQuery(select);
+        OperatorTree tree = OperatorPlanner.planQuery(query.relation(), query.schema(), select.start(), options);
         QueryPlan plan = StagePlanner.planStages(tree, makeNamesUnique(query.schema()), options);
         return select.start().locateErrors(() -> requireCompilable(plan));
     }

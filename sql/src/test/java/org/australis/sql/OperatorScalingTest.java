@@ -30,6 +30,7 @@ import org.australis.sql.bind.BoundQuery;
 import org.australis.sql.bind.NameResolver;
 import org.australis.sql.catalog.MemoryCatalog;
 import org.australis.sql.physical.OperatorPlanner;
+import org.australis.sql.statement.PlannerOptions;
 import org.australis.sql.statement.StatementParser;
 import org.australis.sql.syntax.SqlText;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -269,7 +270,8 @@ class OperatorScalingTest {
 
         SqlText text = SqlText.of(select);
         BoundQuery query = new NameResolver(CATALOG).bindQuery(text);
-        PlanNode root = OperatorPlanner.planQuery(query.relation(), query.schema(), text.start())
+        PlanNode root = OperatorPlanner.planQuery(
+                        query.relation(), query.schema(), text.start(), PlannerOptions.DEFAULT)
                 .root();
         return PipelineCompiler.compile(
                 root,

@@ -42,6 +42,11 @@ final class QueryGrammar {
     }
 
     Query generateQuery(long seed) {
+        return generateNestedQuery("result", seed);
+    }
+
+    /** Expands {@code resultRule} over several WITH items. */
+    Query generateNestedQuery(String resultRule, long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         StringJoiner items = new StringJoiner(",\n", "WITH ", "\n");
         int itemCount = random.nextInt(3, 7);
@@ -55,7 +60,7 @@ final class QueryGrammar {
                     + (usesWindowTime ? "SELECT CAST(ts AS TIMESTAMP(6)) AS ts, k, x, tag FROM (" + item + ")" : item)
                     + ")");
         }
-        String text = items + expandRule("result", itemCount, random);
+        String text = items + expandRule(resultRule, itemCount, random);
         text = usesWindowTime ? text : text.replace("window_time", "window_end");
         return new Query(
                 DIALECT_PAIR.matcher(text).replaceAll("$1"),

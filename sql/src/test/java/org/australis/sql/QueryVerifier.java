@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
@@ -30,6 +31,7 @@ import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.explain.PlanDescriber;
 import org.australis.sql.logical.Lists;
+import org.australis.sql.statement.PlannerOptions;
 
 /** Checks a query's rows against DuckDB, and its result times and lookbacks, under every placement and parallelism. */
 final class QueryVerifier implements AutoCloseable {
@@ -74,6 +76,18 @@ final class QueryVerifier implements AutoCloseable {
 
     /** Compares {@code select} with a result of the oracle, and returns the row count. */
     int verifyRows(String select, List<String> expected) {
+        return verifyRows(
+                select, PlannerOptions.DEFAULT, (plan, rows) -> DuckDbOracle.formatRows(plan.schema(), rows), expected);
+    }
+
+    /** As above, with the state_ttl and emit_interval of {@code base}. {@code formatter} gives the form of the result that is compared. */
+    int verifyRows(
+            String select,
+            PlannerOptions base,
+            BiFunction<QueryPlan, Batch, List<String>> formatter,
+            List<String> expected) {
+        BiFunction<Placement, Integer, PlannerOptions> createOptions = (placement, parallelism) ->
+                new PlannerOptions(placement, parallelism, base.stateTtl(), base.emitInterval());
         Set<Long> digests = new HashSet<>();
         Set<Long> startDigests = new HashSet<>();
         Set<PlanNode> verifiedScans = new HashSet<>();
@@ -81,7 +95,7 @@ final class QueryVerifier implements AutoCloseable {
         long start = shape.drawTime(new SplittableRandom(select.hashCode()), 1);
         for (Placement placement : List.of(Placement.FUSED, Placement.STAGED)) {
             for (int parallelism : List.of(1, 3)) {
-                QueryPlan plan = TestTables.planQuery(select, placement, parallelism);
+                QueryPlan plan = TestTables.planQuery(select, createOptions.apply(placement, parallelism));
                 String description = select + "\n" + String.join("\n", PlanDescriber.describePlan(plan));
                 assertThat(Json.decode(Json.encode(plan), QueryPlan.class)).isEqualTo(plan);
                 verifyStructure(plan);
@@ -93,7 +107,7 @@ final class QueryVerifier implements AutoCloseable {
                 Batch result = runQuery(plan);
                 alertTimings.add(verifyAlertTimings(plan, result, description));
                 if (digests.add(RowHash.computeDigest(result))) {
-                    assertThat(DuckDbOracle.formatRows(plan.schema(), result))
+                    assertThat(formatter.apply(plan, result))
                             .as("%s", description)
                             .isEqualTo(expected);
                 }
@@ -107,14 +121,14 @@ final class QueryVerifier implements AutoCloseable {
                             plan, new QueryPlan.StageInput(false, plan.stages().size() - 1), description);
                 }
                 if (placement == Placement.STAGED) {
-                    assertThat(TestTables.planQuery(select, Placement.SCATTERED, parallelism))
+                    assertThat(TestTables.planQuery(select, createOptions.apply(Placement.SCATTERED, parallelism)))
                             .isEqualTo(plan);
                 }
             }
         }
         String reordered = reverseWindowKeys(select);
         if (!reordered.equals(select)) {
-            QueryPlan plan = TestTables.planQuery(reordered);
+            QueryPlan plan = TestTables.planQuery(reordered, base);
             digests.add(RowHash.computeDigest(runFromStart(plan, Timestamps.BEGINNING)));
             startDigests.add(RowHash.computeDigest(runFromStart(plan, start)));
         }
@@ -165,7 +179,8 @@ final class QueryVerifier implements AutoCloseable {
                 .as("from start %d: %s", start, description)
                 .isEqualTo(DuckDbOracle.formatRows(plan.schema(), runFromStart(unlimited, start)));
         List<String> fullRows = DuckDbOracle.formatRows(plan.schema(), fullResult.slice(start, Timestamps.END));
-        if (plan.stages().stream().anyMatch(stage -> dependsOnStart(stage.root()))) {
+        if (Stream.<QueryPlan.Step>concat(plan.scans().stream(), plan.stages().stream())
+                .anyMatch(step -> dependsOnStart(step.root()))) {
             return;
         }
         long boundary = start + plan.startDuration();
@@ -184,7 +199,13 @@ final class QueryVerifier implements AutoCloseable {
     /** Returns whether the start is part of the definition of an operator at or below {@code node}. */
     private static boolean dependsOnStart(PlanNode node) {
         return switch (node) {
-            case PlanNode.SessionAssign _, PlanNode.ClusterAssign _, PlanNode.Throttle _ -> true;
+            case PlanNode.SessionAssign _,
+                    PlanNode.ClusterAssign _,
+                    PlanNode.Throttle _,
+                    PlanNode.RunningOver _,
+                    PlanNode.RunningAggregate _,
+                    PlanNode.RunningTopN _,
+                    PlanNode.StartFilter _ -> true;
             case PlanNode.OrderedOver over when !over.hasTimeKey() -> true;
             default -> node.inputs().stream().anyMatch(QueryVerifier::dependsOnStart);
         };

@@ -70,7 +70,11 @@ final class TestTables {
     private TestTables() {}
 
     static QueryPlan planQuery(String select, Placement placement, int parallelism) {
-        return QueryPlanner.plan(SqlText.of(select), CATALOG, new PlannerOptions(placement, parallelism));
+        return planQuery(select, new PlannerOptions(placement, parallelism));
+    }
+
+    static QueryPlan planQuery(String select, PlannerOptions options) {
+        return QueryPlanner.plan(SqlText.of(select), CATALOG, options);
     }
 
     static AlertTiming deriveAlertTiming(List<QueryPlan> plans, int keyColumn, List<KeyTolerance> tolerances) {

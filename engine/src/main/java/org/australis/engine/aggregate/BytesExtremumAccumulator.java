@@ -9,7 +9,7 @@ import org.australis.core.schema.PhysicalType;
 import org.jspecify.annotations.Nullable;
 
 /** MIN or MAX of byte strings, compared as unsigned bytes. For UTF-8 text, that is code point order. */
-final class BytesExtremumAccumulator implements Accumulator {
+final class BytesExtremumAccumulator implements ValueAccumulator {
     private static final int BYTES_PER_GROUP = 24;
 
     private final int direction;
@@ -60,14 +60,19 @@ final class BytesExtremumAccumulator implements Accumulator {
         ColumnBuilder builder = new ColumnBuilder(PhysicalType.BYTES, groupCount);
         builder.reserveData(Math.toIntExact(valueBytes));
         for (int group = 0; group < groupCount; group++) {
-            byte[] value = extrema[group];
-            if (value == null) {
-                builder.appendNull();
-            } else {
-                builder.appendBytes(value, 0, value.length);
-            }
+            appendValue(group, builder);
         }
         return List.of(builder.build());
+    }
+
+    @Override
+    public void appendValue(int group, ColumnBuilder result) {
+        byte[] value = extrema[group];
+        if (value == null) {
+            result.appendNull();
+        } else {
+            result.appendBytes(value, 0, value.length);
+        }
     }
 
     @Override

@@ -22,6 +22,10 @@ final class CountAccumulator implements Accumulator {
         return Arrays.copyOf(counts, groupCount);
     }
 
+    long getCount(int group) {
+        return group < counts.length ? counts[group] : 0;
+    }
+
     void subtractFrom(long[] totals) {
         for (int group = 0; group < Math.min(totals.length, counts.length); group++) {
             totals[group] -= counts[group];

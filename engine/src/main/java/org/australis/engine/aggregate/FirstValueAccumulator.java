@@ -9,7 +9,7 @@ import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.SortKey;
 
 /** ARG_MIN or ARG_MAX: the smallest row of each group in the encoding of {@link SortedValueCodec}. */
-final class FirstValueAccumulator implements Accumulator {
+final class FirstValueAccumulator implements ValueAccumulator {
     private final SortedValueCodec codec;
     private final BytesExtremumAccumulator minima = new BytesExtremumAccumulator(false);
 
@@ -24,14 +24,19 @@ final class FirstValueAccumulator implements Accumulator {
             result.reserveData(Math.toIntExact(minima.estimateBytes()));
         }
         for (int group = 0; group < groupCount; group++) {
-            byte[] encoded = minima.getExtremum(group);
-            if (encoded == null) {
-                result.appendNull();
-            } else {
-                SortedValueCodec.decodeValue(encoded, type, result);
-            }
+            appendValue(group, result);
         }
         return result.build();
+    }
+
+    @Override
+    public void appendValue(int group, ColumnBuilder result) {
+        byte[] encoded = minima.getExtremum(group);
+        if (encoded == null) {
+            result.appendNull();
+        } else {
+            SortedValueCodec.decodeValue(encoded, result.getPhysicalType(), result);
+        }
     }
 
     @Override

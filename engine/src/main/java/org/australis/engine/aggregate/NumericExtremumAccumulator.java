@@ -6,13 +6,14 @@ import java.util.List;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
+import org.australis.core.batch.RowOrder;
 import org.australis.core.schema.PhysicalType;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.state.OrderedBits;
 import org.jspecify.annotations.Nullable;
 
 /** MIN or MAX of a fixed-width type, in the order of {@link RowOrder#compareValues}. */
-final class NumericExtremumAccumulator implements Accumulator {
+final class NumericExtremumAccumulator implements ValueAccumulator {
     private static final long NO_VALUE = Long.MIN_VALUE;
 
     private final PhysicalType type;
@@ -82,17 +83,23 @@ final class NumericExtremumAccumulator implements Accumulator {
         }
         ColumnBuilder builder = new ColumnBuilder(type, groupCount);
         for (int group = 0; group < groupCount; group++) {
-            long bits = extrema[group] ^ inversion;
-            if (!hasValue(group)) {
-                builder.appendNull();
-
-            } else if (type == PhysicalType.LONG) {
-                builder.appendLong(bits);
-            } else {
-                builder.appendInt((int) bits);
-            }
+            appendValue(group, builder);
         }
         return List.of(builder.build());
+    }
+
+    @Override
+    public void appendValue(int group, ColumnBuilder result) {
+        long bits = extrema[group] ^ inversion;
+        if (!hasValue(group)) {
+            result.appendNull();
+        } else if (type == PhysicalType.DOUBLE) {
+            result.appendDouble(OrderedBits.decodeDouble(bits));
+        } else if (type == PhysicalType.LONG) {
+            result.appendLong(bits);
+        } else {
+            result.appendInt((int) bits);
+        }
     }
 
     boolean hasValue(int group) {

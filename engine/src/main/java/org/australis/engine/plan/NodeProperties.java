@@ -1,6 +1,7 @@
 package org.australis.engine.plan;
 
 import java.util.List;
+import org.australis.core.time.Timestamps;
 
 /**
  * What the analyses of a plan need to know about one operator, apart from its inputs.
@@ -27,7 +28,7 @@ public record NodeProperties(History history, List<Integer> combinedPorts, boole
 
     public static NodeProperties describeNode(PlanNode node) {
         return switch (node) {
-            case PlanNode.Input _, PlanNode.Calc _, PlanNode.Union _ ->
+            case PlanNode.Input _, PlanNode.Calc _, PlanNode.Union _, PlanNode.StartFilter _ ->
                 new NodeProperties(History.NONE, NO_PORTS, false);
             case PlanNode.WindowAssign window ->
                 new NodeProperties(History.NONE, NO_PORTS, window.size() > window.slide());
@@ -36,13 +37,19 @@ public record NodeProperties(History history, List<Integer> combinedPorts, boole
                 new NodeProperties(History.BOUNDED, FIRST_PORT, false);
             case PlanNode.OrderedOver over ->
                 new NodeProperties(over.hasTimeKey() ? History.BOUNDED : History.SINCE_START, FIRST_PORT, false);
-            case PlanNode.SessionAssign _, PlanNode.ClusterAssign _, PlanNode.Throttle _ ->
-                new NodeProperties(History.SINCE_START, FIRST_PORT, false);
+            case PlanNode.SessionAssign _,
+                    PlanNode.ClusterAssign _,
+                    PlanNode.Throttle _,
+                    PlanNode.RunningOver _,
+                    PlanNode.RunningAggregate _ -> new NodeProperties(History.SINCE_START, FIRST_PORT, false);
+            case PlanNode.RunningTopN topN -> new NodeProperties(History.SINCE_START, FIRST_PORT, topN.limit() > 1);
             case PlanNode.IntervalJoin join -> {
                 boolean onlyAddsRows =
                         (join.type() == JoinType.INNER || join.type() == JoinType.SEMI) && join.limit() == null;
                 yield new NodeProperties(
-                        History.BOUNDED, onlyAddsRows ? NO_PORTS : RIGHT_PORT, emitsPairs(join.type()));
+                        join.upper() == Timestamps.END ? History.SINCE_START : History.BOUNDED,
+                        onlyAddsRows ? NO_PORTS : RIGHT_PORT,
+                        emitsPairs(join.type()));
             }
             case PlanNode.TemporalJoin join -> new NodeProperties(History.ALL, RIGHT_PORT, emitsPairs(join.type()));
         };

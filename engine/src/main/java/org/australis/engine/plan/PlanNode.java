@@ -16,6 +16,8 @@ public sealed interface PlanNode {
 
     Field CLUSTER_ID_FIELD = new Field("cluster_id", DataType.BIGINT);
 
+    Field RESULT_TIME_FIELD = new Field("result_time", DataType.TIMESTAMP);
+
     Schema schema();
 
     List<PlanNode> inputs();
@@ -292,10 +294,91 @@ public sealed interface PlanNode {
     }
 
     /**
+     * Appends aggregates over all preceding rows of each partition, which is sorted as for {@link OrderedOver}. A partition restarts after
+     * a gap in {@code time} of more than {@code stateTtl}. The result time is {@code time + time.maxOffset}. Rows before the query's start are ignored.
+     *
+     * @param order begins with {@code time}, ascending
+     * @param frame begins UNBOUNDED PRECEDING, and ends at the current row, at its last peer or one row before it
+     */
+    record RunningOver(
+            PlanNode input,
+            TimeColumn time,
+            List<Integer> keys,
+            List<SortKey> order,
+            RowFrame frame,
+            List<AggregateCall> calls,
+            long stateTtl)
+            implements PlanNode {
+        @Override
+        public Schema schema() {
+            return input.schema()
+                    .append(calls.stream().map(AggregateCall::result).toList());
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /**
+     * Emits one row for each key and result time that has input: the keys, the aggregates of all input through that time, and that time.
+     * A key restarts after a gap of more than {@code stateTtl}. Rows with a result time before the query's start are ignored.
+     */
+    record RunningAggregate(PlanNode input, List<Integer> keys, List<AggregateCall> calls, long stateTtl)
+            implements PlanNode {
+        @Override
+        public Schema schema() {
+            return input.schema()
+                    .select(keys)
+                    .append(calls.stream().map(AggregateCall::result).toList())
+                    .append(List.of(RESULT_TIME_FIELD));
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /**
+     * At each result time, emits the ranks up to {@code limit} whose row the input of that time has changed: the row, its ROW_NUMBER and that
+     * time. Rows with a result time before the query's start are ignored.
+     *
+     * @param stateTtl if it is finite, a partition restarts after a longer gap, and each time with input emits all of its ranks
+     */
+    record RunningTopN(PlanNode input, List<Integer> keys, List<SortKey> order, int limit, long stateTtl)
+            implements PlanNode {
+        @Override
+        public Schema schema() {
+            return input.schema().append(List.of(Ranking.ROW_NUMBER.createField(), RESULT_TIME_FIELD));
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /** Keeps the rows whose result time is not before the query's start, and appends that time. Result times are kept. */
+    record StartFilter(PlanNode input) implements PlanNode {
+        @Override
+        public Schema schema() {
+            return input.schema().append(List.of(RESULT_TIME_FIELD));
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /**
      * Joins rows with equal non-null keys, {@code lower <= rightTime - leftTime <= upper} and a true {@code condition}.
      * The key lists may be empty. A pair's result time is the later of its rows' result times; a SEMI row has that of its
      * earliest pair. An unmatched row's is {@code max(its own, leftTime + upper + rightTime.maxOffset)}.
      *
+     * @param upper {@code Timestamps.END}, with {@code lower} as its negation, for an unbounded INNER join of two {@link StartFilter}s on their times
      * @param limit for INNER and LEFT only. With it, every result time is {@code leftTime + computeProbeDelay()}.
      */
     record IntervalJoin(

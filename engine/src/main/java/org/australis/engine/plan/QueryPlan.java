@@ -1,5 +1,6 @@
 package org.australis.engine.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.Stream;
 import org.australis.core.schema.Schema;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     that began before the start is omitted.
  * @param startDuration how long after the query's start the result can differ from that of an earlier start. A session or a partition that
  *     spans the start can differ for longer. It affects no row, and earlier releases stored none.
+ * @param stateTtl the option state_ttl, which is {@code Timestamps.END} if it is unlimited, and null if it was not given
+ * @param upsertLog null unless the query is a materialized view
  */
 public record QueryPlan(
         Schema schema,
@@ -24,7 +27,19 @@ public record QueryPlan(
         List<Stage> stages,
         List<String> referenceTables,
         long startLookback,
-        long startDuration) {
+        long startDuration,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long stateTtl,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable UpsertLog upsertLog) {
+    public QueryPlan(
+            Schema schema,
+            List<Scan> scans,
+            List<Stage> stages,
+            List<String> referenceTables,
+            long startLookback,
+            long startDuration) {
+        this(schema, scans, stages, referenceTables, startLookback, startDuration, null, null);
+    }
+
     /**
      * Returns the time at which a step's input and output begin. A consumer that begins earlier gets no rows from it until
      * then. Only the output from {@code queryStart} on is the result.

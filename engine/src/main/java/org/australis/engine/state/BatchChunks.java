@@ -117,6 +117,13 @@ public final class BatchChunks {
         return Column.Longs.repeatValue(time, rowCount).values();
     }
 
+    /** Appends the result time of each row as a column. */
+    public static Batch appendTimeColumn(Batch batch) {
+        Column[] columns = Arrays.copyOf(batch.columns(), batch.columns().length + 1);
+        columns[columns.length - 1] = new Column.Longs(batch.times(), null);
+        return new Batch(batch.rowCount(), batch.times(), columns);
+    }
+
     /** Appends {@code columns} to the rows of {@code batch}, and adds {@code delay} to their times. */
     public static Batch extendRows(Batch batch, List<Column> columns, long delay) {
         long[] resultTimes = new long[batch.rowCount()];

@@ -13,6 +13,9 @@ import org.australis.core.wire.WireWriter;
 
 /** Holds rows until their time column is complete, and releases them in its order. */
 public final class PendingRows {
+    /** As the time column, it stands for the result times. */
+    public static final int RESULT_TIME = -1;
+
     private static final int RUN_OVERHEAD_BYTES = 256;
 
     private final int timeColumn;
@@ -36,7 +39,8 @@ public final class PendingRows {
 
     public void addRows(Batch batch) {
         if (!batch.isEmpty()) {
-            addRun(new Run(sortByTime(new Batch(batch.rowCount(), batch.getLongs(timeColumn), batch.columns())), 0));
+            long[] times = timeColumn == RESULT_TIME ? batch.times() : batch.getLongs(timeColumn);
+            addRun(new Run(sortByTime(new Batch(batch.rowCount(), times, batch.columns())), 0));
         }
     }
 

@@ -39,7 +39,8 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
         String refusal = "";
         for (Placement placement : List.of(Placement.FUSED, Placement.STAGED)) {
             try {
-                plans.add(QueryPlanner.plan(select, catalog, new PlannerOptions(placement, parallelism)));
+                plans.add(QueryPlanner.plan(
+                        select, catalog, PlannerOptions.deriveFromPlan(query.plan(), placement, parallelism)));
             } catch (AustralisException exception) {
                 refusal = String.valueOf(exception.getMessage());
             }
@@ -114,7 +115,13 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
 
     private static Stream<?> streamTimeParameters(PlanNode node) {
         Stream<?> parameters = switch (node) {
-            case PlanNode.Input _, PlanNode.Calc _, PlanNode.Union _, PlanNode.ReferenceJoin _ -> Stream.empty();
+            case PlanNode.Input _,
+                    PlanNode.Calc _,
+                    PlanNode.Union _,
+                    PlanNode.ReferenceJoin _,
+                    PlanNode.StartFilter _,
+                    PlanNode.RunningAggregate _,
+                    PlanNode.RunningTopN _ -> Stream.empty();
             case PlanNode.WindowAssign window -> Stream.of(window.slide(), window.size());
             case PlanNode.WindowAggregate window -> Stream.of(window.slide(), window.size(), window.delay());
             case PlanNode.SessionAssign session -> Stream.of(session.time(), session.gap());
@@ -123,6 +130,7 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
             case PlanNode.GroupAggregate aggregate -> Stream.of(aggregate.time());
             case PlanNode.TopN topN -> Stream.of(topN.time());
             case PlanNode.Over over -> Stream.of(over.time());
+            case PlanNode.RunningOver over -> Stream.of(over.time());
             case PlanNode.OrderedOver over -> Stream.of(over.time());
             case PlanNode.IntervalJoin join -> Stream.of(join.leftTime(), join.rightTime(), join.lower(), join.upper());
             case PlanNode.TemporalJoin join -> Stream.of(join.leftTime());

@@ -62,7 +62,7 @@ final class GroupingBinder {
             throw tree.createError(
                     call,
                     "an aggregate without GROUP BY covers the whole stream and has no final result; use TUMBLE, HOP or"
-                            + " SESSION with GROUP BY window_start, window_end");
+                            + " SESSION with GROUP BY window_start, window_end, or CREATE MATERIALIZED VIEW");
         }
         return new ColumnReference(inputColumnCount + Lists.addIfAbsent(aggregations, aggregation), aggregation.type());
     }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
+import org.australis.engine.plan.UpsertLog;
 import org.australis.sql.catalog.RecordTable;
 import org.australis.sql.catalog.SqlCatalog;
 import org.australis.sql.logical.Expressions;
@@ -30,6 +31,7 @@ public final class NameResolver {
     private final Map<String, SyntaxTree> viewTrees = new HashMap<>();
     private final TermBudget termBudget = new TermBudget();
     private int operatorCount;
+    private boolean isMaterializedView;
 
     private final @Nullable OneShotContext oneShotContext;
     private final Map<Position, Integer> readCounts = new HashMap<>();
@@ -42,6 +44,17 @@ public final class NameResolver {
     public NameResolver(SqlCatalog catalog, @Nullable OneShotContext oneShotContext) {
         this.catalog = catalog;
         this.oneShotContext = oneShotContext;
+    }
+
+    public static NameResolver createForQuery(SqlCatalog catalog, boolean isMaterializedView) {
+        NameResolver resolver = new NameResolver(catalog);
+        resolver.isMaterializedView = isMaterializedView;
+        return resolver;
+    }
+
+    /** Returns whether an aggregate may lack GROUP BY. */
+    boolean allowsGlobalAggregate() {
+        return isOneShot() || isMaterializedView;
     }
 
     /** Returns the positions of the views and WITH items that a one-shot SELECT has read more than once. */
@@ -87,8 +100,13 @@ public final class NameResolver {
         String name = qualifiedName.replaceFirst("^public\\.", "");
         TableDefinition table = catalog.findTable(name);
         String text = table == null ? catalog.findViewText(name) : null;
-        if (table == null && text == null && isOneShot()) {
+        if (table == null && text == null && oneShotContext != null) {
             RecordTable record = catalog.findRecord(Objects.requireNonNullElse(RecordTable.findQueryName(name), name));
+            UpsertLog log = record == null ? null : record.plan().upsertLog();
+            if (record != null && log != null && RecordTable.findQueryName(name) == null) {
+                dependencies.add(record.definition().name());
+                return CurrentRows.bindView(record, log, oneShotContext, position);
+            }
             table = record == null ? null : record.definition();
         }
         dependencies.add(table == null ? name : table.name());

@@ -39,7 +39,7 @@ final class SelectBinder {
         initialOperatorCount = resolver.getOperatorCount();
         from = new FromBinder(queries).bindFromClause(select);
         filteredRows = new WhereBinder(queries).bindWhereClause(select, from);
-        grouping = new GroupingBinder(tree, select, from, resolver.isOneShot());
+        grouping = new GroupingBinder(tree, select, from, resolver.allowsGlobalAggregate());
         windowFunctions = new WindowFunctionBinder(
                 queries, select, new ExpressionBinder(tree, from.scope(), grouping::bindAggregate));
     }

@@ -12,8 +12,12 @@ import org.australis.sql.time.AlertTimingAnalysis;
 import org.australis.sql.time.RowTimes;
 import org.jspecify.annotations.Nullable;
 
-/** The stable record of a query as a stream table. Its last column is the result time, which {@code *} omits. */
-public record RecordTable(TableDefinition definition, RowTimes times) {
+/**
+ * The stable record of a query as a stream table. Its last column is the result time, which {@code *} omits.
+ *
+ * @param plan that of the query's last version
+ */
+public record RecordTable(TableDefinition definition, RowTimes times, QueryPlan plan) {
     /** Precedes the query's name in that of the table. A statement needs it only if a table or view has the query's name. */
     public static final String NAME_PREFIX = "records.";
 
@@ -50,7 +54,8 @@ public record RecordTable(TableDefinition definition, RowTimes times) {
                 hasAllTables
                         ? AlertTimingAnalysis.deriveRecordTimes(
                                 plans, name -> Objects.requireNonNull(catalog.findTable(name)))
-                        : RowTimes.forTable(definition));
+                        : RowTimes.forTable(definition),
+                plans.getLast());
     }
 
     /** Returns the name of the query whose record {@code tableName} is, or null for any other table. */

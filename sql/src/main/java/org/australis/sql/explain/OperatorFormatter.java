@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.OrderedCall;
@@ -96,6 +97,27 @@ final class OperatorFormatter {
                 addAttribute("preceding", formatDuration(over.preceding()));
                 addCalls(over.calls());
             }
+            case PlanNode.RunningOver over -> {
+                addTimeAndKeys(input, over.time(), over.keys());
+                addList("order", over.order(), key -> formatSortKey(input, key));
+                addList(
+                        "functions",
+                        over.calls(),
+                        call -> formatOrderedCall(new OrderedCall.Aggregate(call, over.frame())));
+                addStateTtl(over.stateTtl());
+            }
+            case PlanNode.RunningAggregate aggregate -> {
+                addAttribute("keys", formatColumns(input, aggregate.keys()));
+                addCalls(aggregate.calls());
+                addStateTtl(aggregate.stateTtl());
+            }
+            case PlanNode.RunningTopN topN -> {
+                addAttribute("keys", formatColumns(input, topN.keys()));
+                addList("order", topN.order(), key -> formatSortKey(input, key));
+                addAttribute("limit", String.valueOf(topN.limit()));
+                addStateTtl(topN.stateTtl());
+            }
+            case PlanNode.StartFilter _ -> {}
             case PlanNode.IntervalJoin join -> addIntervalJoin(join);
             case PlanNode.TemporalJoin join -> {
                 attributes.add(join.type().name());
@@ -124,7 +146,9 @@ final class OperatorFormatter {
         addAttribute(
                 "right." + right.getField(join.rightTime().index()).name() + " - left."
                         + left.getField(join.leftTime().index()).name(),
-                "[" + formatDuration(join.lower()) + ", " + formatDuration(join.upper()) + "]");
+                join.upper() == Timestamps.END
+                        ? "unbounded"
+                        : "[" + formatDuration(join.lower()) + ", " + formatDuration(join.upper()) + "]");
         addJoinCondition(left, join.leftKeys(), right, join.rightKeys(), join.condition(), join.limit());
     }
 
@@ -186,6 +210,10 @@ final class OperatorFormatter {
         addAttribute("time", input.getField(time.index()).name());
         addAttribute("max offset", formatDuration(time.maxOffset()));
         addAttribute("keys", formatColumns(input, keys));
+    }
+
+    private void addStateTtl(long stateTtl) {
+        addAttribute("state_ttl", stateTtl == Timestamps.END ? "" : formatDuration(stateTtl));
     }
 
     private void addCalls(List<AggregateCall> calls) {

@@ -20,8 +20,9 @@ import org.australis.sql.logical.Selection;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.time.RowTimes;
 import org.australis.sql.time.TimeBounds;
+import org.jspecify.annotations.Nullable;
 
-/** Plans joins. A join of two streams must bound the difference of one time column of each. */
+/** Plans joins. A join of two streams must bound the difference of one time column of each, or else state_ttl bounds that of their result times. */
 final class JoinPlanner {
     private final OperatorPlanner planner;
 
@@ -118,7 +119,15 @@ final class JoinPlanner {
                         rightColumns.getIndex(item.right()),
                         item.lower(),
                         item.upper()));
-        Interval interval = chooseInterval(stated, inputs, join.position());
+        boolean allowsStateTtl =
+                planner.hasStateTtl() && join.type() == JoinType.INNER && join.limit() == null && !keys.isEmpty();
+        Interval interval = chooseInterval(stated, inputs, allowsStateTtl, join.position());
+        if (interval == null) {
+            long stateTtl = planner.applyStateTtl();
+            interval = new Interval(leftColumns.size(), rightColumns.size(), -stateTtl, stateTtl);
+            inputs = Lists.map(inputs, PlanNode.StartFilter::new);
+        }
+        int firstRightColumn = inputs.getFirst().schema().size();
         for (int index = 0; index < stated.size(); index++) {
             if (stated.get(index).leftColumn() == interval.leftColumn()
                     && stated.get(index).rightColumn() == interval.rightColumn()) {
@@ -129,7 +138,7 @@ final class JoinPlanner {
                 expression,
                 index -> index < leftCount
                         ? leftColumns.mapOutputIndex(index)
-                        : leftColumns.size() + rightColumns.mapOutputIndex(index - leftCount));
+                        : firstRightColumn + rightColumns.mapOutputIndex(index - leftCount));
         PlanNode node = new PlanNode.IntervalJoin(
                 inputs.getFirst(),
                 inputs.getLast(),
@@ -169,9 +178,10 @@ final class JoinPlanner {
 
     /**
      * Returns the interval that is narrowest in result time, of those that the stated ones and the relations within each
-     * input imply together. Of equally narrow ones, it is the one that ends first.
+     * input imply together. Of equally narrow ones, it is the one that ends first. Without any, it returns null if {@code isOptional}.
      */
-    private Interval chooseInterval(List<Interval> stated, List<PlanNode> inputs, Position position) {
+    private @Nullable Interval chooseInterval(
+            List<Interval> stated, List<PlanNode> inputs, boolean isOptional, Position position) {
         RowTimes left = planner.getTimes(inputs.getFirst());
         RowTimes right = planner.getTimes(inputs.getLast());
         RowTimes pairs = RowTimes.createProduct(left, right);
@@ -201,8 +211,8 @@ final class JoinPlanner {
                         .thenComparingLong(item -> left.computeMaxLag(item.computeEnd(right), leftEnds))
                         .thenComparingLong(
                                 item -> right.computeMaxLag(item.swapInputs().computeEnd(left), rightEnds)));
-        if (narrowest.isPresent()) {
-            return narrowest.get();
+        if (narrowest.isPresent() || isOptional) {
+            return narrowest.orElse(null);
         }
         for (Interval interval : stated) {
             planner.requireTimeColumn(inputs.getFirst(), interval.leftColumn(), "a join", position);
@@ -211,6 +221,7 @@ final class JoinPlanner {
         throw position.createError(
                 "the join has no lower and upper time bound, so its state would grow without bound; add"
                         + " a conjunct such as b.ts BETWEEN a.ts - INTERVAL '1' SECOND AND a.ts + INTERVAL '1' SECOND"
-                        + " (a bound is at most " + Durations.formatDuration(TimeBounds.MAX_DURATION) + ")");
+                        + " (a bound is at most " + Durations.formatDuration(TimeBounds.MAX_DURATION)
+                        + "), or give an inner join on equal keys the option state_ttl");
     }
 }

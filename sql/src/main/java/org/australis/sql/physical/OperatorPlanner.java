@@ -3,12 +3,14 @@ package org.australis.sql.physical;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.PhysicalType;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.Expression.ColumnReference;
 import org.australis.engine.plan.PlanNode;
@@ -18,10 +20,12 @@ import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Selection;
+import org.australis.sql.statement.PlannerOptions;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.TermBudget;
 import org.australis.sql.time.RowTimes;
 import org.australis.sql.time.TimeAnalysis;
+import org.jspecify.annotations.Nullable;
 
 /** Plans relations, and holds what the planners of the individual operators share. */
 public final class OperatorPlanner {
@@ -33,31 +37,69 @@ public final class OperatorPlanner {
     private final List<TableDefinition> tables = new ArrayList<>();
     private final List<String> referenceTables = new ArrayList<>();
     private final TimeAnalysis times;
+    private final @Nullable Long stateTtl;
+    private boolean isStateTtlUsed;
 
     private OperatorPlanner(
-            Position queryPosition, TieColumns tieColumns, Function<TableDefinition, RowTimes> tableTimes) {
+            Position queryPosition,
+            TieColumns tieColumns,
+            Function<TableDefinition, RowTimes> tableTimes,
+            @Nullable Long stateTtl) {
+        this.stateTtl = stateTtl;
         times = new TimeAnalysis(port -> tableTimes.apply(tables.get(port)));
         this.tieColumns = tieColumns;
         this.queryPosition = queryPosition;
     }
 
-    public static OperatorTree planQuery(Relation relation, Schema schema, Position position) {
-        return planQuery(relation, schema, position, RowTimes::forTable);
+    public static OperatorTree planQuery(Relation relation, Schema schema, Position position, PlannerOptions options) {
+        return planQuery(relation, schema, position, RowTimes::forTable, options);
     }
 
     /** {@code tableTimes} returns what is known about the timestamps of a table's rows. */
     public static OperatorTree planQuery(
             Relation relation, Schema schema, Position position, Function<TableDefinition, RowTimes> tableTimes) {
+        return planQuery(relation, schema, position, tableTimes, PlannerOptions.DEFAULT);
+    }
+
+    private static OperatorTree planQuery(
+            Relation relation,
+            Schema schema,
+            Position position,
+            Function<TableDefinition, RowTimes> tableTimes,
+            PlannerOptions options) {
         TieColumns tieColumns = new TieColumns();
+        Selection request = new Selection(List.of(), Expressions.referenceColumns(schema));
         while (true) {
             int extensionCount = tieColumns.getExtensionCount();
-            OperatorPlanner planner = new OperatorPlanner(position, tieColumns, tableTimes);
-            PlanNode root =
-                    planner.planRelation(relation, new Selection(List.of(), Expressions.referenceColumns(schema)));
+            OperatorPlanner planner = new OperatorPlanner(position, tieColumns, tableTimes, options.stateTtl());
+            Long emitInterval = options.emitInterval();
+            ViewPlanner.View view = emitInterval == null
+                    ? null
+                    : new ViewPlanner(planner, position).planView(relation, request, emitInterval);
+            PlanNode root = view == null ? planner.planRelation(relation, request) : view.root();
+            if (options.stateTtl() != null && !planner.isStateTtlUsed) {
+                throw position.createError(
+                        "option state_ttl has no effect on this query; it applies to a materialized view, a join without time bounds, and ROW_NUMBER or a frame from UNBOUNDED PRECEDING outside a window");
+            }
             if (tieColumns.getExtensionCount() == extensionCount) {
-                return new OperatorTree(root, planner.tables, List.copyOf(planner.referenceTables), planner.times);
+                return new OperatorTree(
+                        root,
+                        planner.tables,
+                        List.copyOf(planner.referenceTables),
+                        planner.times,
+                        view == null ? null : view.log());
             }
         }
+    }
+
+    boolean hasStateTtl() {
+        return stateTtl != null;
+    }
+
+    /** Returns the option state_ttl, or else {@code Timestamps.END}, for an operator that applies it. */
+    long applyStateTtl() {
+        isStateTtlUsed = true;
+        return Objects.requireNonNullElse(stateTtl, Timestamps.END);
     }
 
     /** Returns a plan whose output is exactly {@code request} applied to {@code relation}. */
@@ -145,7 +187,7 @@ public final class OperatorPlanner {
                 .orElseThrow(
                         () -> position.createError(clause + " includes no time column, so no group is ever complete"
                                 + " and the state would grow without bound; include window_start and window_end of TUMBLE, HOP or"
-                                + " SESSION"));
+                                + " SESSION, or make this the outermost operation of a MATERIALIZED VIEW"));
     }
 
     /**

@@ -38,6 +38,9 @@ final class OrderedOverPlanner {
         TimeColumn time = hasTimestampKey
                 ? planner.requireTimeKey(input.node(), input.keys(), "PARTITION BY", over.position())
                 : requireTimeOrder(over, input);
+        if (!hasTimestampKey && !over.functions().stream().allMatch(WindowFunction::readsBoundedHistory)) {
+            return input.applyRemainder(RunningOverPlanner.planFunctions(planner, over, input, time));
+        }
         List<SortKey> order = input.columns().createSortKeys(over.order());
         long limit = RankLimit.deriveLimit(
                 input.remainder().conjuncts(), over.input().getColumnCount());
@@ -53,17 +56,19 @@ final class OrderedOverPlanner {
 
     /** Returns the time column that orders partitions which never end. */
     private TimeColumn requireTimeOrder(Relation.OrderedOver over, PartitionedInput input) {
-        if (!over.functions().stream().allMatch(WindowFunction::readsBoundedHistory)) {
+        boolean isOrderedByTime = !over.order().isEmpty()
+                && !over.order().getFirst().descending()
+                && over.order().getFirst().value().type().kind() == DataType.Kind.TIMESTAMP;
+        if (!over.functions().stream()
+                .allMatch(function -> function.readsBoundedHistory()
+                        || (isOrderedByTime && RunningOverPlanner.convertFunction(function) != null))) {
             throw over.position()
                     .createError(
-                            "PARTITION BY includes no time column, so a ranking, LEAD, or an UNBOUNDED or FOLLOWING frame"
-                                    + " over it would grow without bound or wait forever; add window_start and window_end,"
-                                    + " or use RANGE BETWEEN INTERVAL '...' PRECEDING AND CURRENT ROW, ROWS n PRECEDING, LAG,"
-                                    + " or THROTTLE for the first row of each key");
+                            "PARTITION BY includes no time column, so this ranking, LEAD, or UNBOUNDED or FOLLOWING frame"
+                                    + " would wait forever or change earlier rows; add window_start and window_end, order ROW_NUMBER or a frame"
+                                    + " that ends at CURRENT ROW by a time column, ascending, or put ROW_NUMBER in a MATERIALIZED VIEW");
         }
-        if (over.order().isEmpty()
-                || over.order().getFirst().descending()
-                || over.order().getFirst().value().type().kind() != DataType.Kind.TIMESTAMP) {
+        if (!isOrderedByTime) {
             throw over.position()
                     .createError(
                             "ORDER BY of LAG or a ROWS frame must begin with a time column, ascending; for another order,"
@@ -72,7 +77,7 @@ final class OrderedOverPlanner {
         return input.requireTimeColumn(planner, over.order().getFirst().value(), "OVER", over.position());
     }
 
-    private static OrderedCall createCall(WindowFunction function, PartitionedInput input) {
+    static OrderedCall createCall(WindowFunction function, PartitionedInput input) {
         InputColumns columns = input.columns();
         Schema schema = input.node().schema();
         return switch (function) {

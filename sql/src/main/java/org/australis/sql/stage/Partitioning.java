@@ -84,7 +84,7 @@ final class Partitioning {
                 calc.projections().get(column) instanceof Expression.ColumnReference source
                         ? List.of(source.index())
                         : null;
-            case PlanNode.WindowAssign _, PlanNode.ReferenceJoin _ ->
+            case PlanNode.WindowAssign _, PlanNode.StartFilter _, PlanNode.ReferenceJoin _ ->
                 column < node.inputs().getFirst().schema().size() ? List.of(column) : null;
             case PlanNode.SessionAssign session ->
                 findKey(session.keys(), session.keys().indexOf(column));
@@ -97,6 +97,9 @@ final class Partitioning {
             case PlanNode.Over over -> findKey(over.keys(), over.keys().indexOf(column));
             case PlanNode.WindowAggregate aggregate -> findKey(aggregate.keys(), column - WINDOW_COLUMN_COUNT);
             case PlanNode.GroupAggregate aggregate -> findKey(aggregate.keys(), column);
+            case PlanNode.RunningOver over -> findKey(over.keys(), over.keys().indexOf(column));
+            case PlanNode.RunningTopN topN -> findKey(topN.keys(), topN.keys().indexOf(column));
+            case PlanNode.RunningAggregate aggregate -> findKey(aggregate.keys(), column);
             case PlanNode.TemporalJoin join -> {
                 // All versions of a key must reach one partition.
                 int index = join.leftKeys().indexOf(column);

@@ -82,6 +82,14 @@ final class PlanNodes {
                         input, topN.time(), topN.keys(), topN.order(), topN.limit(), topN.emitRank(), topN.ranking());
             case PlanNode.Over over ->
                 new PlanNode.Over(input, over.time(), over.keys(), over.preceding(), over.calls());
+            case PlanNode.RunningOver over ->
+                new PlanNode.RunningOver(
+                        input, over.time(), over.keys(), over.order(), over.frame(), over.calls(), over.stateTtl());
+            case PlanNode.RunningAggregate aggregate ->
+                new PlanNode.RunningAggregate(input, aggregate.keys(), aggregate.calls(), aggregate.stateTtl());
+            case PlanNode.RunningTopN topN ->
+                new PlanNode.RunningTopN(input, topN.keys(), topN.order(), topN.limit(), topN.stateTtl());
+            case PlanNode.StartFilter _ -> new PlanNode.StartFilter(input);
             case PlanNode.IntervalJoin join ->
                 new PlanNode.IntervalJoin(
                         input,

@@ -38,7 +38,9 @@ public final class StagePlanner {
                 List.copyOf(planner.stages),
                 tree.referenceTables(),
                 start.computeStartLookback(),
-                start.computeStartDuration());
+                start.computeStartDuration(),
+                options.stateTtl(),
+                tree.upsertLog());
     }
 
     /** Adds the scan or stage that ends in {@code node}, after everything that it reads. */

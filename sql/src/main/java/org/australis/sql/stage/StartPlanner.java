@@ -73,6 +73,9 @@ final class StartPlanner {
                 extendDuration(inputDuration, node, cluster.time(), cluster.maxDuration());
             case PlanNode.Throttle throttle -> extendDuration(inputDuration, node, throttle.time(), throttle.holdOff());
             case PlanNode.OrderedOver over -> extendDuration(inputDuration, node, over.time(), 0);
+            case PlanNode.RunningOver over -> extendDuration(inputDuration, node, over.time(), 0);
+            case PlanNode.RunningAggregate _, PlanNode.RunningTopN _, PlanNode.StartFilter _ -> inputDuration;
+            case PlanNode.IntervalJoin join when join.upper() == Timestamps.END -> inputDuration;
             case PlanNode.TemporalJoin join ->
                 extendDuration(
                         inputDuration, node, new TimeColumn(join.leftTime().index(), join.computeProbeDelay()), 0);
@@ -105,6 +108,9 @@ final class StartPlanner {
             case PlanNode.OrderedOver over
             when !over.hasTimeKey() ->
                 computeColumnLookback(over.input(), over.time().index(), 0);
+            case PlanNode.RunningOver over ->
+                computeColumnLookback(over.input(), over.time().index(), 0);
+            case PlanNode.RunningAggregate _, PlanNode.RunningTopN _, PlanNode.StartFilter _ -> 0;
             case PlanNode.WindowAssign window
             when window.omitsEarlyWindows() -> computeColumnLookback(window.input(), window.timeColumn(), 0);
             case PlanNode.WindowAggregate window

@@ -32,13 +32,16 @@ public final class RowTimes {
     }
 
     public static RowTimes forTable(TableDefinition table) {
+        return forTimeColumn(table.schema().size(), table.timeColumn());
+    }
+
+    /** Describes rows of which only the column that holds the result time is tracked. */
+    static RowTimes forTimeColumn(int columnCount, int timeColumn) {
         TimeBounds bounds = new TimeBounds();
         int time = bounds.addVariable(1);
         return new RowTimes(
                 bounds,
-                Lists.map(
-                        Lists.createRange(0, table.schema().size()),
-                        index -> index == table.timeColumn() ? time : UNTRACKED),
+                Lists.map(Lists.createRange(0, columnCount), index -> index == timeColumn ? time : UNTRACKED),
                 List.of(time));
     }
 

@@ -90,6 +90,10 @@ public final class TimeAnalysis {
             case PlanNode.TopN topN -> delayRows(topN, topN.time());
             case PlanNode.Throttle throttle -> delayRows(throttle, throttle.time());
             case PlanNode.OrderedOver over -> delayRows(over, over.time());
+            case PlanNode.RunningOver over -> delayRows(over, over.time());
+            case PlanNode.RunningAggregate _, PlanNode.RunningTopN _ ->
+                RowTimes.forTimeColumn(node.schema().size(), node.schema().size() - 1);
+            case PlanNode.StartFilter filter -> getTimes(filter.input()).appendResultTime();
             case PlanNode.IntervalJoin join -> joinRows(join);
             case PlanNode.TemporalJoin join ->
                 delayRows(join, new TimeColumn(join.leftTime().index(), join.computeProbeDelay()));
@@ -228,6 +232,9 @@ public final class TimeAnalysis {
                     ? groupRows(pairs, probeTime, listColumns(join), List.of(), 0)
                     : delayRows(join, probeTime);
         }
+        if (join.type() == JoinType.INNER) {
+            return pairs;
+        }
         RowTimes matched =
                 pairs.selectVariables(pairs.listColumnVariables().subList(0, leftCount), pairs.listResultVariables());
         RowTimes copy = left.copy();
@@ -267,9 +274,15 @@ public final class TimeAnalysis {
                     PlanNode.Calc _,
                     PlanNode.Union _,
                     PlanNode.WindowAssign _,
+                    PlanNode.StartFilter _,
                     PlanNode.ReferenceJoin _ -> 0;
-            case PlanNode.SessionAssign _, PlanNode.ClusterAssign _, PlanNode.Throttle _, PlanNode.TemporalJoin _ ->
-                Timestamps.END;
+            case PlanNode.SessionAssign _,
+                    PlanNode.ClusterAssign _,
+                    PlanNode.Throttle _,
+                    PlanNode.RunningOver _,
+                    PlanNode.RunningAggregate _,
+                    PlanNode.RunningTopN _,
+                    PlanNode.TemporalJoin _ -> Timestamps.END;
             case PlanNode.OrderedOver over ->
                 over.hasTimeKey() ? computeOffsetRange(over.input(), over.time()) : Timestamps.END;
             case PlanNode.WindowAggregate aggregate ->
@@ -293,6 +306,8 @@ public final class TimeAnalysis {
             case PlanNode.OrderedOver over -> computeOffsetRange(over.input(), over.time());
             case PlanNode.TemporalJoin join ->
                 computeOffsetRange(join.left(), new TimeColumn(join.leftTime().index(), join.computeProbeDelay()));
+            case PlanNode.RunningOver over -> computeOffsetRange(over.input(), over.time());
+            case PlanNode.RunningAggregate _, PlanNode.RunningTopN _ -> 0;
             default -> computeLookback(node);
         };
     }
