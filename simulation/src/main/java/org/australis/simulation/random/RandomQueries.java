@@ -12,17 +12,16 @@ import org.australis.simulation.workload.QueryTemplate;
 public final class RandomQueries {
     private final RandomGenerator random;
     private final boolean trimsInput;
-    private final boolean drawsChains;
+    private final List<QueryTemplate> templates;
     private int queryCount;
 
     /** With {@code trimsInput}, a timestamp may expire before the statement succeeds, so no late query starts at one. */
     RandomQueries(RandomGenerator random, boolean trimsInput) {
-        this(random, trimsInput, false);
+        this(random, trimsInput, QueryTemplate.STANDARD);
     }
 
-    /** With {@code drawsChains}, every query is one of {@link QueryTemplate#CHAINS}, in several stages. */
-    RandomQueries(RandomGenerator random, boolean trimsInput, boolean drawsChains) {
-        this.drawsChains = drawsChains;
+    /** Each of {@link QueryTemplate#CHAINS} runs in several stages. */
+    RandomQueries(RandomGenerator random, boolean trimsInput, List<QueryTemplate> templates) { this.templates = templates;
         this.trimsInput = trimsInput;
         this.random = random;
     }
@@ -53,10 +52,10 @@ public final class RandomQueries {
     }
 
     private QuerySpec drawQuery(boolean allowsTightBound, String explicitStart) {
-        QueryTemplate template = pickElement(random, drawsChains ? QueryTemplate.CHAINS : QueryTemplate.STANDARD);
+        QueryTemplate template = pickElement(random, templates);
         String placement = pickElement(
                 random,
-                drawsChains ? List.of("staged", "scattered") : List.of("fused", "fused", "staged", "scattered"));
+                QueryTemplate.CHAINS.contains(template) ? List.of("staged", "scattered") : List.of("fused", "fused", "staged", "scattered"));
 
         boolean tightBound = allowsTightBound && placement.equals("fused") && random.nextInt(3) == 0;
         String start = pickElement(random, List.of("latest", "latest", "earliest", explicitStart));

@@ -35,7 +35,7 @@ public final class RandomSimulation implements SeededSimulation {
     private final SplittableRandom random;
     private final List<FaultKind> faultKinds;
     private final boolean drawsCapacities;
-    private final boolean drawsChains;
+    private List<QueryTemplate> templates;
     private final List<String> script = new ArrayList<>();
     private boolean hasLatentDamage;
     private boolean drawsBackups;
@@ -51,14 +51,17 @@ public final class RandomSimulation implements SeededSimulation {
 
     /** With {@code drawsChains}, the queries are chains of up to eight stages that detect an untrue row. */
     public RandomSimulation(long seed, List<FaultKind> faultKinds, boolean drawsCapacities, boolean drawsChains) {
-        this.drawsChains = drawsChains;
+        templates = drawsChains ? QueryTemplate.CHAINS : QueryTemplate.STANDARD;
         world = new SimulatedWorld(seed);
         random = world.createRandom();
         this.faultKinds = faultKinds;
         this.drawsCapacities = drawsCapacities;
     }
 
-    /** Adds a {@link BackupEpisode} to each episode of faults. */
+    /** Draws the queries from {@link QueryTemplate#RUNNING}. */
+public RandomSimulation enableViews() { templates = QueryTemplate.RUNNING; return this; }
+
+/** Adds a {@link BackupEpisode} to each episode of faults. */
     public RandomSimulation enableBackups() {
         drawsBackups = true;
         return this;
@@ -91,7 +94,7 @@ public final class RandomSimulation implements SeededSimulation {
             if (retentionNanos != Timestamps.END) {
                 script.add("table retention " + Durations.formatDuration(retentionNanos));
             }
-            RandomQueries randomQueries = new RandomQueries(random, retentionNanos != Timestamps.END, drawsChains);
+            RandomQueries randomQueries = new RandomQueries(random, retentionNanos != Timestamps.END, templates);
             List<QuerySpec> queries = Stream.generate(randomQueries::drawInitialQuery)
                     .limit(random.nextInt(1, 5))
                     .toList();
@@ -136,7 +139,7 @@ public final class RandomSimulation implements SeededSimulation {
 
     private String formatCommand() {
         String command = "australis soak " + world.getSeed() + " 1" + (drawsCapacities ? "" : " --default-capacities")
-                + (drawsChains ? " --chains" : "") + (drawsBackups ? " --backups" : "");
+                + (templates.equals(QueryTemplate.CHAINS) ? " --chains" : "") + (templates.equals(QueryTemplate.RUNNING) ? " --views" : "") + (drawsBackups ? " --backups" : "");
         return faultKinds.equals(FaultKind.ALL)
                 ? command
                 : command + " --faults "

@@ -22,8 +22,8 @@ public record QuerySpec(String name, QueryTemplate template, long maxDelayNanos,
     }
 
     public String formatStatement() {
-        String otherOptions = options.stream().map(option -> ", " + option).collect(Collectors.joining());
-        return "CREATE QUERY " + name + " WITH (max_delay = '" + maxDelayNanos / Timestamps.MILLISECOND + "ms'"
+        String otherOptions = Stream.concat(options.stream(), template.listOptions().stream()).map(option -> ", " + option).collect(Collectors.joining());
+        return (template.getPlannerOptions().isMaterializedView() ? "CREATE MATERIALIZED VIEW " : "CREATE QUERY ") + name + " WITH (max_delay = '" + maxDelayNanos / Timestamps.MILLISECOND + "ms'"
                 + otherOptions + ") AS\n" + template.getSelect();
     }
 }

@@ -194,14 +194,34 @@ public enum QueryTemplate {
               FROM TABLE(CUMULATE(TABLE events, DESCRIPTOR(ts), INTERVAL '0.1' SECOND, INTERVAL '3' SECOND))
               GROUP BY window_start, window_end, window_time, cell)
             SELECT cell, total, CAST(CASE WHEN MAX(total) OVER w > total THEN 1 ELSE 0 END AS BIGINT) AS mismatch_count
-            FROM steps WINDOW w AS (PARTITION BY cell, window_start ORDER BY ts RANGE INTERVAL '0.1' SECOND PRECEDING)""");
+            FROM steps WINDOW w AS (PARTITION BY cell, window_start ORDER BY ts RANGE INTERVAL '0.1' SECOND PRECEDING)"""),
+    VIEW_OF_GROUPS(Shape.GENERAL, null, 0L, """
+            SELECT cell, COUNT(*) AS row_count, SUM(amount) AS total, COUNT(DISTINCT site) AS site_count, ARG_MAX(id, ts) AS last_id
+            FROM events GROUP BY cell"""),
+    VIEW_WITH_TTL(Shape.GENERAL, 200 * Timestamps.MILLISECOND, 0L, """
+            SELECT cell, COUNT(*) AS row_count, COUNT(DISTINCT site) AS site_count FROM events GROUP BY cell"""),
+    VIEW_WITH_INTERVAL(Shape.GENERAL, null, 500 * Timestamps.MILLISECOND, """
+            SELECT cell, COUNT(*) AS row_count, MAX(amount) AS peak FROM events GROUP BY cell HAVING COUNT(*) > 1"""),
+    VIEW_OF_LATEST_ROWS(Shape.GENERAL, null, 0L, """
+            SELECT id, cell FROM events QUALIFY ROW_NUMBER() OVER (PARTITION BY cell ORDER BY ts DESC, id) = 1"""),
+    VIEW_OF_TOP_N(Shape.GENERAL, null, 0L, """
+            SELECT id, cell, ROW_NUMBER() OVER (PARTITION BY cell ORDER BY id / 1000 DESC, amount) AS row_rank
+            FROM events QUALIFY row_rank <= 3"""),
+    UNBOUNDED_FRAME(Shape.CONVEX, Long.MAX_VALUE, """
+            SELECT id, COUNT(*) OVER (PARTITION BY cell ORDER BY ts) AS row_count FROM events"""),
+    UNBOUNDED_JOIN(Shape.MONOTONIC, Timestamps.END, null, """
+            SELECT e.id, n.id AS notice_id FROM events e JOIN notices n
+            ON e.cell = n.cell AND MOD(e.id / 120, 50) = MOD(n.id / 120, 50)""");
 
-    /** The last column of these is 0 for every input, but not if a stage combines rows that were computed from different inputs. */
+/** Materialized views, and the other queries whose state has all rows from their start on. */
+public static final List<QueryTemplate> RUNNING = List.copyOf(EnumSet.range(VIEW_OF_GROUPS, UNBOUNDED_JOIN));
+
+/** The last column of these is 0 for every input, but not if a stage combines rows that were computed from different inputs. */
     public static final List<QueryTemplate> CHAINS = List.of(FRAME_CHAIN, LONG_FRAME_CHAIN, CUMULATE_CHAIN);
 
-    /** All but {@link #DEEP_PIPELINE} and {@link #CHAINS}, which add no kind of operator. */
+    /** All but {@link #RUNNING}, and {@link #DEEP_PIPELINE} and {@link #CHAINS}, which add no kind of operator. */
     public static final List<QueryTemplate> STANDARD = Stream.of(values())
-            .filter(template -> template != DEEP_PIPELINE && !CHAINS.contains(template))
+            .filter(template -> template != DEEP_PIPELINE && !CHAINS.contains(template) && !RUNNING.contains(template))
             .toList();
 
     /** How the result depends on the set of input rows. Each shape also has the properties of the later ones. */
@@ -219,7 +239,17 @@ public enum QueryTemplate {
     private final long lookbackMillis;
     private final String select;
 
-    QueryTemplate(Shape shape, long lookbackMillis, String select) {
+    private final @Nullable Long stateTtl;
+private final @Nullable Long emitInterval;
+
+QueryTemplate(Shape shape, long lookbackMillis, String select) { this(shape, lookbackMillis, null, null, select); }
+
+/** The options are as in {@link PlannerOptions}. */
+QueryTemplate(Shape shape, @Nullable Long stateTtl, @Nullable Long emitInterval, String select) { this(shape, Long.MAX_VALUE, stateTtl, emitInterval, select); }
+
+QueryTemplate(Shape shape, long lookbackMillis, @Nullable Long stateTtl, @Nullable Long emitInterval, String select) {
+this.stateTtl = stateTtl;
+this.emitInterval = emitInterval;
         this.shape = shape;
         this.lookbackMillis = lookbackMillis;
         this.select = select;
@@ -257,7 +287,17 @@ public enum QueryTemplate {
         return select;
     }
 
-    public boolean readsSite(int site) {
+    public PlannerOptions getPlannerOptions() { return new PlannerOptions(Placement.FUSED, 1, stateTtl, emitInterval); }
+
+/** Returns the WITH options that are part of the query's definition. */
+List<String> listOptions() {
+List<String> options = new ArrayList<>();
+if (stateTtl != null) { options.add("state_ttl = '" + (stateTtl == Timestamps.END ? "unlimited" : Durations.formatDuration(stateTtl)) + "'"); }
+if (emitInterval != null && emitInterval > 0) { options.add("emit_interval = '" + Durations.formatDuration(emitInterval) + "'"); }
+return options;
+}
+
+public boolean readsSite(int site) {
         return this != FIRST_SITE || site == 0;
     }
 }

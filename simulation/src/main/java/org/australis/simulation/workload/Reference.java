@@ -44,7 +44,7 @@ public final class Reference {
     private final Map<RowId, Batch> rowsById = new HashMap<>();
 
     public static QueryPlan getPlan(QueryTemplate template) {
-        return PLANS.computeIfAbsent(template, key -> planQuery(key.getSelect()));
+        return PLANS.computeIfAbsent(template, key -> planQuery(key.getSelect(), key.getPlannerOptions()));
     }
 
     public void addInput(String table, int site, int tick, Batch rows) {
@@ -94,7 +94,7 @@ public final class Reference {
 
     /** Returns the result of any query over all input. */
     public List<Row> computeResultOfSql(String select) {
-        return runPlan(planQuery(select), Timestamps.BEGINNING, table -> selectBatches(table, _ -> true));
+        return runPlan(planQuery(select, PlannerOptions.DEFAULT), Timestamps.BEGINNING, table -> selectBatches(table, _ -> true));
     }
 
     public List<Row> listInputRows(String table) {
@@ -141,8 +141,8 @@ public final class Reference {
         return runPlan(getPlan(template), start, batchesByTable);
     }
 
-    private static QueryPlan planQuery(String select) {
-        return QueryPlanner.plan(SqlText.of(select), InputData.CATALOG, PlannerOptions.DEFAULT);
+    private static QueryPlan planQuery(String select, PlannerOptions options) {
+        return QueryPlanner.plan(SqlText.of(select), InputData.CATALOG, options);
     }
 
     private static Batch removeSpans(Batch rows, List<Span> spans) {
