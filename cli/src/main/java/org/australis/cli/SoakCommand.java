@@ -88,8 +88,8 @@ final class SoakCommand implements Callable<Integer> {
                     "Draw only chains of up to eight stages, whose rows show whether they are true for some input.")
     boolean drawsChains;
 
-@Option(names = "--views", description = "Draw only materialized views, and frames and joins without a time bound.")
-boolean drawsViews;
+    @Option(names = "--views", description = "Draw only materialized views, and frames and joins without a time bound.")
+    boolean drawsViews;
 
     @Option(
             names = "--backups",
@@ -131,9 +131,12 @@ boolean drawsViews;
                     spec.commandLine(), "--backups cannot be combined with --streams, --lifecycle or --overload");
         }
         if (drawsViews && (drawsChains || changesStreams || runsLifecycle || utilizationPercent != null)) {
-throw new ParameterException(spec.commandLine(), "--views cannot be combined with --chains, --streams, --lifecycle or --overload");
-}
-if (utilizationPercent != null) { validateOverloadOptions(utilizationPercent);
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--views cannot be combined with --chains, --streams, --lifecycle or --overload");
+        }
+        if (utilizationPercent != null) {
+            validateOverloadOptions(utilizationPercent);
         } else if (spec.commandLine().getParseResult().hasMatchedOption("--triggers")) {
             throw new ParameterException(spec.commandLine(), "--triggers requires --overload");
         }
@@ -170,8 +173,10 @@ if (utilizationPercent != null) { validateOverloadOptions(utilizationPercent);
             return new OverloadSimulation(seed, utilizationPercent, triggers, output::println);
         }
         RandomSimulation simulation = new RandomSimulation(seed, faultKinds, !usesDefaultCapacities, drawsChains);
-        if (drawsViews) { simulation.enableViews(); }
-return drawsBackups ? simulation.enableBackups() : simulation;
+        if (drawsViews) {
+            simulation.enableViews();
+        }
+        return drawsBackups ? simulation.enableBackups() : simulation;
     }
 
     private void validateOverloadOptions(int percent) {

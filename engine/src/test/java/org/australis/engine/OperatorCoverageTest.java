@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.aggregate.ReferenceAggregates;
 import org.australis.engine.operator.Operator;
@@ -42,6 +43,18 @@ class OperatorCoverageTest {
 
     static List<PlanNode> listNodes() {
         List<AggregateCall> calls = ReferenceAggregates.listAllCalls();
+        Field statistic = RandomRows.SCHEMA.getField(RandomRows.DOUBLE);
+        calls.add(new AggregateCall(
+                AggregateCall.Kind.PERCENTILE_CONT,
+                RandomRows.DOUBLE,
+                DataType.DOUBLE,
+                false,
+                statistic,
+                List.of(),
+                null,
+                0.3));
+        calls.add(new AggregateCall(
+                AggregateCall.Kind.CORR, RandomRows.MEASUREMENT, DataType.DOUBLE, false, statistic, ORDER));
         List<OrderedCall> precedingCalls = new ArrayList<>(createFrameCalls(calls, new RowFrame(-4, -1, false)));
         precedingCalls.add(new OrderedCall.Offset(
                 RandomRows.DOUBLE, RandomRows.MEASUREMENT, -6, RandomRows.SCHEMA.getField(RandomRows.DOUBLE)));
@@ -82,9 +95,8 @@ class OperatorCoverageTest {
         nodes.add(new PlanNode.OrderedOver(INPUT, TIME, TIME_KEYS, ORDER, partitionCalls));
         nodes.add(new PlanNode.IntervalJoin(INPUT, SECOND_INPUT, JoinType.LEFT, KEYS, KEYS, TIME, TIME, -1, 1, null));
         nodes.add(new PlanNode.StartFilter(INPUT));
-        List<AggregateCall> runningCalls = calls.stream()
-                .filter(call -> call.kind() != AggregateCall.Kind.ARRAY_AGG)
-                .toList();
+        List<AggregateCall> runningCalls =
+                calls.stream().filter(call -> !call.kind().retainsAllValues()).toList();
         List<SortKey> timeOrder = List.of(new SortKey(RandomRows.TIME, false, false), ORDER.getFirst());
         for (long stateTtl : List.of(2L, Timestamps.END)) {
             nodes.add(new PlanNode.RunningAggregate(INPUT, KEYS, runningCalls, stateTtl));

@@ -78,8 +78,8 @@ class QueryErrorTest {
             SELECT k FROM a WHERE ^k NOT IN (SELECT k FROM r) ==> use NOT EXISTS
             SELECT a.k FROM r LEFT ^JOIN a ON a.k = r.k ==> cannot be the outer side
             ^SELECT k FROM r ==> reference table 'r' has no event time
-            SELECT ^SUM(x) OVER (ORDER BY ts) FROM a ==> use RANGE BETWEEN
-            SELECT ^SUM(x) OVER (ORDER BY ts ROWS UNBOUNDED PRECEDING) FROM a ==> use RANGE BETWEEN
+            SELECT ^RANK() OVER (ORDER BY ts) FROM a ==> add window_start and window_end
+            SELECT ^SUM(x) OVER (ORDER BY ts ROWS BETWEEN UNBOUNDED PRECEDING AND 1 FOLLOWING) FROM a ==> ends at CURRENT ROW
             SELECT ^SUM(x) OVER (ORDER BY x ROWS 2 PRECEDING) FROM a ==> must begin with a time column
             SELECT SUM(x) OVER (ORDER BY ts ROWS ^1.5 PRECEDING) FROM a ==> must be a constant integer
             SELECT ^SUM(x) OVER (ORDER BY ts ROWS BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM a ==> earlier bound first
@@ -89,7 +89,7 @@ class QueryErrorTest {
             SELECT ^LEAD(x) OVER (ORDER BY ts) FROM a ==> add window_start and window_end
             SELECT LAG(x, ^k) OVER (ORDER BY ts) FROM a ==> must be a constant integer
             SELECT ^RANK() OVER (PARTITION BY window_end) FROM $w ==> expected RANK() OVER
-            SELECT k FROM a QUALIFY ^ROW_NUMBER() OVER (PARTITION BY k ORDER BY ts) = 1 ==> grow without bound
+            SELECT k FROM a QUALIFY ^ROW_NUMBER() OVER (PARTITION BY k ORDER BY ts DESC) = 1 ==> put ROW_NUMBER in a MATERIALIZED VIEW
             SELECT k FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(^k), INTERVAL '1' DAY)) ==> must be a TIMESTAMP
             SELECT k FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), ^INTERVAL '0' DAY)) ==> must be from 1ns
             SELECT k FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), ^5)) ==> must be a constant interval

@@ -49,13 +49,13 @@ class UnsupportedSqlTest {
             SELECT * FROM a FULL JOIN ^c FOR SYSTEM_TIME AS OF a.ts ON TRUE ==> write stream [LEFT] JOIN
             SELECT * FROM a JOIN c FOR SYSTEM_TIME AS OF ^PROCTIME() ON TRUE ==> use the time column
             SELECT * FROM a JOIN c FOR SYSTEM_TIME AS OF ^a.k ON TRUE ==> use a table's time column
-            SELECT ^SUM(x) OVER (ORDER BY ts) FROM a ==> use RANGE BETWEEN
+            SELECT ^SUM(x) OVER (ORDER BY x) FROM a ==> by a time column, ascending
             SELECT ^SUM(x) OVER (ORDER BY ts RANGE BETWEEN CURRENT ROW AND INTERVAL '1' DAY FOLLOWING) FROM a ==> use RANGE BETWEEN
             SELECT ^SUM(x) OVER (ORDER BY ts ROWS 2 PRECEDING EXCLUDE CURRENT ROW) FROM a ==> end a ROWS frame at 1 PRECEDING
             SELECT ^FIRST_VALUE(x) OVER (ORDER BY ts ROWS 2 PRECEDING) FROM a ==> ARG_MAX(x, time)
-            SELECT ^MEDIAN(x) FROM $w GROUP BY window_end ==> use ROW_NUMBER()
+            SELECT ^MEDIAN(x) OVER (ORDER BY ts) FROM a ==> use it in a window or a bounded frame
             SELECT ^LISTAGG(tag) FROM $w GROUP BY window_end ==> use ARRAY_AGG
-            SELECT ^DATE_TRUNC('day', ts) FROM a ==> use FLOOR(ts TO unit)
+            SELECT ^BIT_OR(k) FROM $w GROUP BY window_end ==> use BITAND, BITOR or BITXOR
             SELECT ^tag SIMILAR TO 'a%' FROM a ==> use REGEXP_LIKE
             SELECT ^tag ILIKE 'a%' FROM a ==> use LOWER(x) LIKE
             SELECT k FROM a WHERE ^(k, site) IN ((1, 2)) ==> one column for each value

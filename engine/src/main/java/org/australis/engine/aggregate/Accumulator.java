@@ -50,6 +50,8 @@ interface Accumulator {
                         : new NumericExtremumAccumulator(type, isMaximum, state.cutoff());
             }
             case MOMENTS -> new VarianceAccumulator();
+            case COMOMENTS -> new CovarianceAccumulator(state.order().getFirst().column());
+            case ALL_DOUBLES -> new PercentileAccumulator();
             case FIRST_VALUE -> new FirstValueAccumulator(state.order());
             case SORTED_VALUES -> new ArrayAccumulator(state.order());
             case DISTINCT_VALUES -> new DistinctAccumulator(type);

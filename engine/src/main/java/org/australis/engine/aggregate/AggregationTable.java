@@ -3,6 +3,7 @@ package org.australis.engine.aggregate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
@@ -232,6 +233,11 @@ final class AggregationTable implements BucketState {
             case DistinctAccumulator distinctValues -> buildDistinctColumn(call, distinctValues);
             case FirstValueAccumulator firstValues -> firstValues.buildResults(call, groups.size());
             case ArrayAccumulator arrays -> arrays.buildResults(call, groups.size());
+            case InvertibleAccumulator statistics -> {
+                ColumnBuilder results = new ColumnBuilder(PhysicalType.DOUBLE, groups.size());
+                IntStream.range(0, groups.size()).forEach(group -> statistics.appendResult(call, group, results));
+                yield results.build();
+            }
             case Accumulator extrema -> extrema.exportStates(groups.size()).getFirst();
         };
     }

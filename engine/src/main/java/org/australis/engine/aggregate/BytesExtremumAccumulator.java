@@ -6,10 +6,11 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.schema.PhysicalType;
+import org.australis.engine.plan.AggregateCall;
 import org.jspecify.annotations.Nullable;
 
 /** MIN or MAX of byte strings, compared as unsigned bytes. For UTF-8 text, that is code point order. */
-final class BytesExtremumAccumulator implements ValueAccumulator {
+final class BytesExtremumAccumulator implements ResultAccumulator {
     private static final int BYTES_PER_GROUP = 24;
 
     private final int direction;
@@ -66,7 +67,11 @@ final class BytesExtremumAccumulator implements ValueAccumulator {
     }
 
     @Override
-    public void appendValue(int group, ColumnBuilder result) {
+    public void appendResult(AggregateCall call, int group, ColumnBuilder result) {
+        appendValue(group, result);
+    }
+
+    private void appendValue(int group, ColumnBuilder result) {
         byte[] value = extrema[group];
         if (value == null) {
             result.appendNull();

@@ -9,7 +9,7 @@ import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.SortKey;
 
 /** ARG_MIN or ARG_MAX: the smallest row of each group in the encoding of {@link SortedValueCodec}. */
-final class FirstValueAccumulator implements ValueAccumulator {
+final class FirstValueAccumulator implements ResultAccumulator {
     private final SortedValueCodec codec;
     private final BytesExtremumAccumulator minima = new BytesExtremumAccumulator(false);
 
@@ -24,13 +24,13 @@ final class FirstValueAccumulator implements ValueAccumulator {
             result.reserveData(Math.toIntExact(minima.estimateBytes()));
         }
         for (int group = 0; group < groupCount; group++) {
-            appendValue(group, result);
+            appendResult(call, group, result);
         }
         return result.build();
     }
 
     @Override
-    public void appendValue(int group, ColumnBuilder result) {
+    public void appendResult(AggregateCall call, int group, ColumnBuilder result) {
         byte[] encoded = minima.getExtremum(group);
         if (encoded == null) {
             result.appendNull();

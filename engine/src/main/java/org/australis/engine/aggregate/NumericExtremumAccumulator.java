@@ -13,7 +13,7 @@ import org.australis.engine.state.OrderedBits;
 import org.jspecify.annotations.Nullable;
 
 /** MIN or MAX of a fixed-width type, in the order of {@link RowOrder#compareValues}. */
-final class NumericExtremumAccumulator implements ValueAccumulator {
+final class NumericExtremumAccumulator implements ResultAccumulator {
     private static final long NO_VALUE = Long.MIN_VALUE;
 
     private final PhysicalType type;
@@ -89,7 +89,11 @@ final class NumericExtremumAccumulator implements ValueAccumulator {
     }
 
     @Override
-    public void appendValue(int group, ColumnBuilder result) {
+    public void appendResult(AggregateCall call, int group, ColumnBuilder result) {
+        appendValue(group, result);
+    }
+
+    private void appendValue(int group, ColumnBuilder result) {
         long bits = extrema[group] ^ inversion;
         if (!hasValue(group)) {
             result.appendNull();

@@ -1,9 +1,10 @@
 package org.australis.engine.aggregate;
 
 import org.australis.core.batch.ColumnBuilder;
+import org.australis.engine.plan.AggregateCall;
 
-/** An accumulator whose result is one of a group's values. */
-interface ValueAccumulator extends Accumulator {
-    /** Appends that value, or NULL if the group has none. */
-    void appendValue(int group, ColumnBuilder result);
+/** An accumulator that gives the result of a call by itself. */
+interface ResultAccumulator extends Accumulator {
+    /** Appends the result for one group, which is NULL if the group has no value. */
+    void appendResult(AggregateCall call, int group, ColumnBuilder result);
 }

@@ -290,7 +290,7 @@ final class RunningGroups {
                 }
                 result.appendLong(valueCount);
             } else {
-                ((ValueAccumulator) first).appendValue(group, result);
+                ((ResultAccumulator) first).appendResult(call, group, result);
             }
             return 0;
         }

@@ -20,6 +20,8 @@ interface SlidingAggregate {
 
     static SlidingAggregate create(AggregateCall call) {
         return switch (call.kind()) {
+            case PERCENTILE_CONT, PERCENTILE_DISC, COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE, REGR_INTERCEPT, REGR_R2 ->
+                new SlidingStatistic(call);
             case MIN, MAX -> new SlidingExtremum(call);
             case ARG_MIN, ARG_MAX, ARRAY_AGG -> new SlidingSortedValues(call);
             case COUNT, SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> new SlidingTotal(call);

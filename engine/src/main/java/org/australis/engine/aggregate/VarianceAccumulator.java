@@ -2,6 +2,7 @@ package org.australis.engine.aggregate;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
@@ -13,19 +14,13 @@ import org.australis.engine.plan.AggregateCall.Kind;
  * rounded once, so it depends on neither the order nor the partitioning of the rows.
  */
 final class VarianceAccumulator implements SumAccumulator {
-    /** Between these magnitudes, a square is exactly the sum of two doubles. */
-    private static final double MIN_FAST_MAGNITUDE = 1e-140;
-
-    private static final double MAX_FAST_MAGNITUDE = 1e150;
     private static final int COLUMNS_PER_SUM = 3;
 
     private final DoubleSumAccumulator sums = new DoubleSumAccumulator();
 
-    /** A square has 106 bits, which would overflow one accumulator at every row. */
-    private final DoubleSumAccumulator highSquares = new DoubleSumAccumulator();
-
-    private final DoubleSumAccumulator lowSquares = new DoubleSumAccumulator();
-    private final List<DoubleSumAccumulator> parts = List.of(sums, highSquares, lowSquares);
+    private final ProductSums squares = new ProductSums();
+    private final List<DoubleSumAccumulator> parts =
+            Stream.concat(Stream.of(sums), squares.streamParts()).toList();
 
     @Override
     public void resize(int capacity) {
@@ -84,12 +79,16 @@ final class VarianceAccumulator implements SumAccumulator {
 
     @Override
     public int getMinBytesPerGroup() {
-        return sums.getMinBytesPerGroup() + highSquares.getMinBytesPerGroup() + lowSquares.getMinBytesPerGroup();
+        return parts.size() * sums.getMinBytesPerGroup();
     }
 
     @Override
     public long estimateBytes() {
-        return sums.estimateBytes() + highSquares.estimateBytes() + lowSquares.estimateBytes();
+        long total = 0;
+        for (DoubleSumAccumulator part : parts) {
+            total += part.estimateBytes();
+        }
+        return total;
     }
 
     private double computeVariance(int group, long valueCount, long degreesOfFreedom) {
@@ -97,22 +96,11 @@ final class VarianceAccumulator implements SumAccumulator {
         if (!sum.isFinite()) {
             return Double.NaN;
         }
-        return highSquares
-                .computeWideSum(group)
-                .add(lowSquares.computeWideSum(group))
-                .multiplyBy(valueCount)
-                .add(sum.computeSquare().multiplyBy(-1))
+        return squares.computeComoment(group, valueCount, sum, sum)
                 .divideAndRound(BigInteger.valueOf(valueCount).multiply(BigInteger.valueOf(degreesOfFreedom)));
     }
 
     private void updateSquares(int group, double value, int sign) {
-        if (Math.abs(value) > MIN_FAST_MAGNITUDE && Math.abs(value) < MAX_FAST_MAGNITUDE) {
-            double high = value * value;
-            highSquares.addTerm(group, sign * high);
-            lowSquares.addTerm(group, sign * Math.fma(value, value, -high));
-        } else if (value != 0 && Double.isFinite(value)) {
-            highSquares.addOverflow(
-                    group, WideSum.ZERO.addTerm(value, 1).computeSquare().multiplyBy(sign));
-        }
+        squares.updateSum(group, value, value, sign);
     }
 }

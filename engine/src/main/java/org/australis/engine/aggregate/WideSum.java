@@ -46,9 +46,14 @@ record WideSum(
         return positiveInfinityCount == 0 && negativeInfinityCount == 0 && nanCount == 0;
     }
 
-    /** Returns the square of a finite sum. */
-    WideSum computeSquare() {
-        return new WideSum(mantissa.pow(2), 2 * exponent, 0, 0, 0);
+    /** Returns the product of two finite sums. */
+    WideSum multiplyBy(WideSum other) {
+        return new WideSum(mantissa.multiply(other.mantissa), exponent + other.exponent, 0, 0, 0);
+    }
+
+    /** Returns the double nearest to the quotient of this finite sum and a positive one. */
+    double divideAndRound(WideSum divisor) {
+        return new WideSum(mantissa, exponent - divisor.exponent, 0, 0, 0).divideAndRound(divisor.mantissa);
     }
 
     /** Returns a multiple of a finite sum. */

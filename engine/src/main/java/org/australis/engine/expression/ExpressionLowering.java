@@ -13,10 +13,12 @@ import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
 import org.australis.engine.expression.function.Astronomy;
+import org.australis.engine.expression.function.BitOperations;
 import org.australis.engine.expression.function.Comparisons;
 import org.australis.engine.expression.function.DoubleArithmetic;
 import org.australis.engine.expression.function.GalacticCoordinates;
 import org.australis.engine.expression.function.Healpix;
+import org.australis.engine.expression.function.JsonValues;
 import org.australis.engine.expression.function.LikePattern;
 import org.australis.engine.expression.function.RegularExpression;
 import org.australis.engine.expression.function.Sexagesimal;
@@ -112,6 +114,26 @@ final class ExpressionLowering {
             case POWER_V1 -> library.callMethod(StrictMath.class, "pow");
             case DEGREES -> library.callMethod(StrictMath.class, "toDegrees");
             case RADIANS -> library.callMethod(StrictMath.class, "toRadians");
+            case BITAND -> library.callMethod(BitOperations.class, "computeAnd");
+            case BITOR -> library.callMethod(BitOperations.class, "computeOr");
+            case BITXOR -> library.callMethod(BitOperations.class, "computeXor");
+            case SHIFTLEFT -> library.callMethod(BitOperations.class, "shiftLeft");
+            case SHIFTRIGHT -> library.callMethod(BitOperations.class, "shiftRight");
+            case FLOOR_TO_MONTHS ->
+                createCall(
+                        TimestampField.class,
+                        "floorToMonths",
+                        first.term(),
+                        operands.get(1).term());
+            // A missing value is no failure.
+            case JSON_VALUE ->
+                new Term.Control(
+                        Term.Control.Kind.CASE,
+                        List.of(
+                                library.callMethod(JsonValues.class, "hasScalar"),
+                                library.callMethod(JsonValues.class, "extractScalar"),
+                                new Term.Null(Text.class)),
+                        Text.class);
             case CONCAT -> reduceOperands(TextFunctions.class, "concatenate", operands, DataType.VARCHAR);
             case UPPER -> library.callMethod(TextFunctions.class, "convertToUpperCase");
             case LOWER -> library.callMethod(TextFunctions.class, "convertToLowerCase");

@@ -31,7 +31,10 @@ public final class PartialAggregateLayout {
         MOMENTS,
         /** The first non-null value in the order of the state. */
         FIRST_VALUE,
-        SORTED_VALUES
+        SORTED_VALUES,
+        /** The count, the sums of two columns, and those of the high and low parts of their squares and their product. */
+        COMOMENTS,
+        ALL_DOUBLES
     }
 
     /** One state over the input column {@code argument}. The other components are as in {@link AggregateCall}. */
@@ -57,8 +60,22 @@ public final class PartialAggregateLayout {
                         case BYTES -> List.of(new Field(name, DataType.BINARY));
                     };
                 case MIN, MAX -> List.of(new Field(name, getStorageType().withNullable(true)));
-                case DISTINCT_VALUES, SORTED_VALUES -> List.of(new Field(name, DataType.BINARY));
+                case DISTINCT_VALUES, SORTED_VALUES, ALL_DOUBLES -> List.of(new Field(name, DataType.BINARY));
                 case FIRST_VALUE -> List.of(new Field(name, DataType.BINARY.withNullable(true)));
+                case COMOMENTS ->
+                    Stream.concat(
+                                    Stream.of(new Field(name + "_count", DataType.BIGINT)),
+                                    Stream.of(
+                                                    "_y",
+                                                    "_x",
+                                                    "_high_yy",
+                                                    "_low_yy",
+                                                    "_high_xx",
+                                                    "_low_xx",
+                                                    "_high_xy",
+                                                    "_low_xy")
+                                            .flatMap(suffix -> listDoubleSumFields(name + suffix).stream()))
+                            .toList();
                 case MOMENTS ->
                     Stream.of("_sum", "_high_squares", "_low_squares")
                             .flatMap(suffix -> listDoubleSumFields(name + suffix).stream())
@@ -111,6 +128,9 @@ public final class PartialAggregateLayout {
                 yield call.distinct() ? List.of(distinctValues) : List.of(ROW_COUNT, nullCount);
             }
             case ARG_MIN, ARG_MAX -> List.of(State.of(StateKind.FIRST_VALUE, call));
+            case PERCENTILE_CONT, PERCENTILE_DISC -> List.of(State.of(StateKind.ALL_DOUBLES, call));
+            case COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE, REGR_INTERCEPT, REGR_R2 ->
+                List.of(State.of(StateKind.COMOMENTS, call));
             case ARRAY_AGG -> List.of(State.of(StateKind.SORTED_VALUES, call));
             case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
                 call.distinct()

@@ -160,5 +160,16 @@ public enum ScalarFunction {
     GALACTIC_TO_RA,
     GALACTIC_TO_DEC,
     /** A dispersion measure, a frequency and an optional reference frequency, in MHz. The result is seconds. */
-    DISPERSION_DELAY
+    DISPERSION_DELAY,
+    /** Two integers, as 64 bits in two's complement. So are BITOR and BITXOR. */
+    BITAND,
+    BITOR,
+    BITXOR,
+    /** An integer and a distance from 0 to 63. So is SHIFTRIGHT, which keeps the sign. */
+    SHIFTLEFT,
+    SHIFTRIGHT,
+    /** A TIMESTAMP and a divisor of 12. It rounds down to the start of a month whose zero-based index is a multiple of that. */
+    FLOOR_TO_MONTHS,
+    /** JSON text and a JSON Pointer. The result is NULL unless that selects a string, a number or a boolean. */
+    JSON_VALUE
 }

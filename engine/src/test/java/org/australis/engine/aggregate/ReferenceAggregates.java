@@ -121,6 +121,8 @@ public final class ReferenceAggregates {
                 List<Object> elements = sortValues(call, rows);
                 yield elements.isEmpty() ? null : elements.toString().replace(" ", "");
             }
+            case PERCENTILE_CONT, PERCENTILE_DISC, COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE, REGR_INTERCEPT, REGR_R2 ->
+                throw new IllegalArgumentException(call + " has no reference");
             case SUM -> terms.isEmpty() ? null : divideSum(call, terms, 1);
             case AVG -> terms.isEmpty() ? null : divideSum(call, terms, terms.size());
         };

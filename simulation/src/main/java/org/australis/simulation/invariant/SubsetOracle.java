@@ -90,9 +90,22 @@ final class SubsetOracle {
                 computeWitness(row, InputData.EVENTS).stream()
                         .anyMatch(witness -> witness.getGroup().equals(row.getGroup()));
             case VIEW_OF_LATEST_ROWS -> computeWitness(row, InputData.EVENTS).contains(row);
-case VIEW_OF_TOP_N -> row.getLong(2) >= 1 && row.getLong(2) <= 3 && computeWitness(row, InputData.EVENTS).stream()
-.anyMatch(witness -> witness.time() <= row.time() && witness.values().subList(0, 2).equals(row.values().subList(0, 2)));
-case LONG_HOP, OVER, GROUPED_UNION, UNION_OF_WINDOWS, VIEW_OF_GROUPS, VIEW_WITH_TTL, VIEW_WITH_INTERVAL, UNBOUNDED_FRAME -> hasSmallerCount(row, 1);
+            case VIEW_OF_TOP_N ->
+                row.getLong(2) >= 1
+                        && row.getLong(2) <= 3
+                        && computeWitness(row, InputData.EVENTS).stream()
+                                .anyMatch(witness -> witness.time() <= row.time()
+                                        && witness.values()
+                                                .subList(0, 2)
+                                                .equals(row.values().subList(0, 2)));
+            case LONG_HOP,
+                    OVER,
+                    GROUPED_UNION,
+                    UNION_OF_WINDOWS,
+                    VIEW_OF_GROUPS,
+                    VIEW_WITH_TTL,
+                    VIEW_WITH_INTERVAL,
+                    UNBOUNDED_FRAME -> hasSmallerCount(row, 1);
             case CUMULATE -> hasSmallerCount(row, 2);
             case RANK ->
                 row.getLong(2) <= 3

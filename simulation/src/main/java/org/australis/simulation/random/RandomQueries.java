@@ -21,7 +21,8 @@ public final class RandomQueries {
     }
 
     /** Each of {@link QueryTemplate#CHAINS} runs in several stages. */
-    RandomQueries(RandomGenerator random, boolean trimsInput, List<QueryTemplate> templates) { this.templates = templates;
+    RandomQueries(RandomGenerator random, boolean trimsInput, List<QueryTemplate> templates) {
+        this.templates = templates;
         this.trimsInput = trimsInput;
         this.random = random;
     }
@@ -55,7 +56,9 @@ public final class RandomQueries {
         QueryTemplate template = pickElement(random, templates);
         String placement = pickElement(
                 random,
-                QueryTemplate.CHAINS.contains(template) ? List.of("staged", "scattered") : List.of("fused", "fused", "staged", "scattered"));
+                QueryTemplate.CHAINS.contains(template)
+                        ? List.of("staged", "scattered")
+                        : List.of("fused", "fused", "staged", "scattered"));
 
         boolean tightBound = allowsTightBound && placement.equals("fused") && random.nextInt(3) == 0;
         String start = pickElement(random, List.of("latest", "latest", "earliest", explicitStart));

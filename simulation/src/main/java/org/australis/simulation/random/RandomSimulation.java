@@ -20,6 +20,7 @@ import org.australis.simulation.Simulation;
 import org.australis.simulation.history.History;
 import org.australis.simulation.invariant.Correction;
 import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedWorld;
 
@@ -59,9 +60,12 @@ public final class RandomSimulation implements SeededSimulation {
     }
 
     /** Draws the queries from {@link QueryTemplate#RUNNING}. */
-public RandomSimulation enableViews() { templates = QueryTemplate.RUNNING; return this; }
+    public RandomSimulation enableViews() {
+        templates = QueryTemplate.RUNNING;
+        return this;
+    }
 
-/** Adds a {@link BackupEpisode} to each episode of faults. */
+    /** Adds a {@link BackupEpisode} to each episode of faults. */
     public RandomSimulation enableBackups() {
         drawsBackups = true;
         return this;
@@ -139,7 +143,8 @@ public RandomSimulation enableViews() { templates = QueryTemplate.RUNNING; retur
 
     private String formatCommand() {
         String command = "australis soak " + world.getSeed() + " 1" + (drawsCapacities ? "" : " --default-capacities")
-                + (templates.equals(QueryTemplate.CHAINS) ? " --chains" : "") + (templates.equals(QueryTemplate.RUNNING) ? " --views" : "") + (drawsBackups ? " --backups" : "");
+                + (templates.equals(QueryTemplate.CHAINS) ? " --chains" : "")
+                + (templates.equals(QueryTemplate.RUNNING) ? " --views" : "") + (drawsBackups ? " --backups" : "");
         return faultKinds.equals(FaultKind.ALL)
                 ? command
                 : command + " --faults "

@@ -3,6 +3,7 @@ package org.australis.simulation.workload;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.australis.core.time.Timestamps;
 
 /**
@@ -22,8 +23,11 @@ public record QuerySpec(String name, QueryTemplate template, long maxDelayNanos,
     }
 
     public String formatStatement() {
-        String otherOptions = Stream.concat(options.stream(), template.listOptions().stream()).map(option -> ", " + option).collect(Collectors.joining());
-        return (template.getPlannerOptions().isMaterializedView() ? "CREATE MATERIALIZED VIEW " : "CREATE QUERY ") + name + " WITH (max_delay = '" + maxDelayNanos / Timestamps.MILLISECOND + "ms'"
-                + otherOptions + ") AS\n" + template.getSelect();
+        String otherOptions = Stream.concat(options.stream(), template.listOptions().stream())
+                .map(option -> ", " + option)
+                .collect(Collectors.joining());
+        return (template.getPlannerOptions().isMaterializedView() ? "CREATE MATERIALIZED VIEW " : "CREATE QUERY ")
+                + name + " WITH (max_delay = '" + maxDelayNanos / Timestamps.MILLISECOND + "ms'" + otherOptions
+                + ") AS\n" + template.getSelect();
     }
 }

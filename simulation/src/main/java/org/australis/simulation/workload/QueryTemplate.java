@@ -1,8 +1,15 @@
 package org.australis.simulation.workload;
 
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
+import org.australis.engine.plan.Placement;
+import org.australis.sql.statement.PlannerOptions;
+import org.jspecify.annotations.Nullable;
 
 /** Queries over {@link InputData} that together use every kind of operator. */
 public enum QueryTemplate {
@@ -213,10 +220,10 @@ public enum QueryTemplate {
             SELECT e.id, n.id AS notice_id FROM events e JOIN notices n
             ON e.cell = n.cell AND MOD(e.id / 120, 50) = MOD(n.id / 120, 50)""");
 
-/** Materialized views, and the other queries whose state has all rows from their start on. */
-public static final List<QueryTemplate> RUNNING = List.copyOf(EnumSet.range(VIEW_OF_GROUPS, UNBOUNDED_JOIN));
+    /** Materialized views, and the other queries whose state has all rows from their start on. */
+    public static final List<QueryTemplate> RUNNING = List.copyOf(EnumSet.range(VIEW_OF_GROUPS, UNBOUNDED_JOIN));
 
-/** The last column of these is 0 for every input, but not if a stage combines rows that were computed from different inputs. */
+    /** The last column of these is 0 for every input, but not if a stage combines rows that were computed from different inputs. */
     public static final List<QueryTemplate> CHAINS = List.of(FRAME_CHAIN, LONG_FRAME_CHAIN, CUMULATE_CHAIN);
 
     /** All but {@link #RUNNING}, and {@link #DEEP_PIPELINE} and {@link #CHAINS}, which add no kind of operator. */
@@ -240,16 +247,21 @@ public static final List<QueryTemplate> RUNNING = List.copyOf(EnumSet.range(VIEW
     private final String select;
 
     private final @Nullable Long stateTtl;
-private final @Nullable Long emitInterval;
+    private final @Nullable Long emitInterval;
 
-QueryTemplate(Shape shape, long lookbackMillis, String select) { this(shape, lookbackMillis, null, null, select); }
+    QueryTemplate(Shape shape, long lookbackMillis, String select) {
+        this(shape, lookbackMillis, null, null, select);
+    }
 
-/** The options are as in {@link PlannerOptions}. */
-QueryTemplate(Shape shape, @Nullable Long stateTtl, @Nullable Long emitInterval, String select) { this(shape, Long.MAX_VALUE, stateTtl, emitInterval, select); }
+    /** The options are as in {@link PlannerOptions}. */
+    QueryTemplate(Shape shape, @Nullable Long stateTtl, @Nullable Long emitInterval, String select) {
+        this(shape, Long.MAX_VALUE, stateTtl, emitInterval, select);
+    }
 
-QueryTemplate(Shape shape, long lookbackMillis, @Nullable Long stateTtl, @Nullable Long emitInterval, String select) {
-this.stateTtl = stateTtl;
-this.emitInterval = emitInterval;
+    QueryTemplate(
+            Shape shape, long lookbackMillis, @Nullable Long stateTtl, @Nullable Long emitInterval, String select) {
+        this.stateTtl = stateTtl;
+        this.emitInterval = emitInterval;
         this.shape = shape;
         this.lookbackMillis = lookbackMillis;
         this.select = select;
@@ -287,17 +299,24 @@ this.emitInterval = emitInterval;
         return select;
     }
 
-    public PlannerOptions getPlannerOptions() { return new PlannerOptions(Placement.FUSED, 1, stateTtl, emitInterval); }
+    public PlannerOptions getPlannerOptions() {
+        return new PlannerOptions(Placement.FUSED, 1, stateTtl, emitInterval);
+    }
 
-/** Returns the WITH options that are part of the query's definition. */
-List<String> listOptions() {
-List<String> options = new ArrayList<>();
-if (stateTtl != null) { options.add("state_ttl = '" + (stateTtl == Timestamps.END ? "unlimited" : Durations.formatDuration(stateTtl)) + "'"); }
-if (emitInterval != null && emitInterval > 0) { options.add("emit_interval = '" + Durations.formatDuration(emitInterval) + "'"); }
-return options;
-}
+    /** Returns the WITH options that are part of the query's definition. */
+    List<String> listOptions() {
+        List<String> options = new ArrayList<>();
+        if (stateTtl != null) {
+            options.add("state_ttl = '"
+                    + (stateTtl == Timestamps.END ? "unlimited" : Durations.formatDuration(stateTtl)) + "'");
+        }
+        if (emitInterval != null && emitInterval > 0) {
+            options.add("emit_interval = '" + Durations.formatDuration(emitInterval) + "'");
+        }
+        return options;
+    }
 
-public boolean readsSite(int site) {
+    public boolean readsSite(int site) {
         return this != FIRST_SITE || site == 0;
     }
 }

@@ -94,7 +94,10 @@ public final class Reference {
 
     /** Returns the result of any query over all input. */
     public List<Row> computeResultOfSql(String select) {
-        return runPlan(planQuery(select, PlannerOptions.DEFAULT), Timestamps.BEGINNING, table -> selectBatches(table, _ -> true));
+        return runPlan(
+                planQuery(select, PlannerOptions.DEFAULT),
+                Timestamps.BEGINNING,
+                table -> selectBatches(table, _ -> true));
     }
 
     public List<Row> listInputRows(String table) {

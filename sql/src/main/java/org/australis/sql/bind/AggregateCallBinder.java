@@ -23,10 +23,11 @@ import org.australis.sql.logical.Relation.Ordering;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
 
-/** Binds one aggregate call, with its DISTINCT, ORDER BY, IGNORE NULLS and FILTER clauses. */
+/** Binds one aggregate call, with its DISTINCT, ORDER BY, WITHIN GROUP, IGNORE NULLS and FILTER clauses. */
 final class AggregateCallBinder {
     /** The clauses that the parser wraps around a call, which is their first operand. */
-    static final Set<SqlKind> CLAUSE_KINDS = Set.of(SqlKind.FILTER, SqlKind.IGNORE_NULLS, SqlKind.RESPECT_NULLS);
+    static final Set<SqlKind> CLAUSE_KINDS =
+            Set.of(SqlKind.FILTER, SqlKind.IGNORE_NULLS, SqlKind.RESPECT_NULLS, SqlKind.WITHIN_GROUP);
 
     private AggregateCallBinder() {}
 
@@ -51,6 +52,17 @@ final class AggregateCallBinder {
         if (!operands.isEmpty() && operands.getLast() instanceof SqlNodeList terms) {
             order = Lists.map(terms, binder::bindOrdering);
             operands.removeLast();
+        }
+        SqlCall withinGroup = clauses.get(SqlKind.WITHIN_GROUP);
+        if (withinGroup != null) {
+            SqlNodeList terms = withinGroup.operand(1);
+            if (!name.startsWith("PERCENTILE_")
+                    || terms.size() != 1
+                    || terms.getFirst().isA(Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST))) {
+                throw position.createError(
+                        "WITHIN GROUP is supported only as PERCENTILE_CONT or PERCENTILE_DISC(fraction) WITHIN GROUP (ORDER BY value), ascending");
+            }
+            operands.addFirst(terms.getFirst());
         }
         int expectedCount = AggregateFunctions.getArgumentCount(name);
         if (operands.size() != expectedCount) {

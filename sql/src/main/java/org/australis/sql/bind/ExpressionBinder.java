@@ -249,11 +249,11 @@ public final class ExpressionBinder {
 
     /**
      * Calcite and Flink give || the precedence of *, and IS DISTINCT FROM that of =. PostgreSQL and DuckDB put them below + and
-     * below =.
+     * below =. They also put & below +, unlike Calcite.
      */
     private void refuseAmbiguousPrecedence(SqlCall call) {
         List<String> ambiguousOperators = call.isA(SqlKind.BINARY_ARITHMETIC)
-                ? List.of("||")
+                ? List.of("||", "&")
                 : call.isA(COMPARISON_KINDS) ? List.of("IS DISTINCT FROM", "IS NOT DISTINCT FROM") : List.of();
         for (SqlNode operand : call.getOperandList()) {
             if (operand instanceof SqlCall inner

@@ -11,6 +11,7 @@ import org.australis.core.schema.PhysicalType;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Expression;
 import org.australis.sql.logical.Aggregation;
+import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Literals;
 import org.australis.sql.logical.Relation.Ordering;
@@ -26,7 +27,15 @@ public final class AggregateFunctions {
             "MAX_BY",
             AggregateCall.Kind.ARG_MAX,
             "MIN_BY",
-            AggregateCall.Kind.ARG_MIN);
+            AggregateCall.Kind.ARG_MIN,
+            "MEDIAN",
+            AggregateCall.Kind.PERCENTILE_CONT,
+            "PERCENTILE",
+            AggregateCall.Kind.PERCENTILE_CONT,
+            "QUANTILE_CONT",
+            AggregateCall.Kind.PERCENTILE_CONT,
+            "QUANTILE_DISC",
+            AggregateCall.Kind.PERCENTILE_DISC);
 
     /**
      * The parts of an aggregate call.
@@ -46,7 +55,11 @@ public final class AggregateFunctions {
     }
 
     public static int getArgumentCount(String name) {
-        return getKind(name) == AggregateCall.Kind.ARG_MIN || getKind(name) == AggregateCall.Kind.ARG_MAX ? 2 : 1;
+        return switch (getKind(name)) {
+            case ARG_MIN, ARG_MAX, COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE, REGR_INTERCEPT, REGR_R2 -> 2;
+            case PERCENTILE_CONT, PERCENTILE_DISC -> name.equals("MEDIAN") ? 1 : 2;
+            default -> 1;
+        };
     }
 
     /** Checks the argument types of an aggregate. */
@@ -84,7 +97,51 @@ public final class AggregateFunctions {
                         type,
                         List.of(new Ordering(lastArgument, kind == AggregateCall.Kind.ARG_MAX, false)));
             case ARRAY_AGG -> bindArray(call, argument, type);
+            case PERCENTILE_CONT, PERCENTILE_DISC ->
+                new Aggregation(
+                        kind,
+                        applyFilter(call, convertSample(call, argument)),
+                        false,
+                        type,
+                        List.of(),
+                        bindFraction(call));
+            case COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE, REGR_INTERCEPT, REGR_R2 ->
+                new Aggregation(
+                        kind,
+                        applyFilter(call, convertSample(call, argument)),
+                        false,
+                        type,
+                        List.of(new Ordering(convertSample(call, lastArgument), false, false)));
         };
+    }
+
+    private static Expression convertSample(Call call, Expression value) {
+        if (call.distinct()) {
+            throw AustralisException.invalid(
+                    call.name() + " does not take DISTINCT; use SELECT DISTINCT in a subquery");
+        }
+        if (!Types.isNumeric(value.type())) {
+            throw AustralisException.invalid("the arguments of " + call.name() + " must be numbers, but one is "
+                    + value.type() + "; add a CAST, or TO_MJD for a timestamp");
+        }
+        return Types.castValue(value, DataType.DOUBLE);
+    }
+
+    private static double bindFraction(Call call) {
+        if (call.arguments().size() == 1) {
+            return 0.5;
+        }
+        Expression argument = call.arguments().getLast();
+        String text = Types.isNumeric(argument.type()) && Expressions.referencesOnly(argument, _ -> false)
+                ? Literals.evaluateConstant(Types.castValue(argument, DataType.DOUBLE))
+                        .value()
+                : null;
+        double fraction = text == null ? Double.NaN : Double.parseDouble(text);
+        if (!(fraction >= 0 && fraction <= 1)) {
+            throw AustralisException.invalid(
+                    "the fraction of " + call.name() + " must be a constant number from 0 to 1");
+        }
+        return fraction;
     }
 
     /** An array keeps NULL elements, so the filter is the first term of the order, whose NULLs the engine ignores. */
@@ -119,6 +176,8 @@ public final class AggregateFunctions {
             case MIN, MAX, ARG_MIN, ARG_MAX -> argument.withNullable(true);
             case ARRAY_AGG -> DataType.createArray(argument).withNullable(true);
             case SUM, AVG -> deriveSumType(kind, argument);
+            case PERCENTILE_CONT, PERCENTILE_DISC, COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE, REGR_INTERCEPT, REGR_R2 ->
+                DataType.DOUBLE.withNullable(true);
             case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> {
                 if (!Types.isNumeric(argument)) {
                     throw AustralisException.invalid(

@@ -10,13 +10,11 @@ final class FunctionRewrites {
             case "TUMBLE", "HOP", "SESSION", "CUMULATE" -> "use FROM TABLE(" + name + "(TABLE t, DESCRIPTOR(ts), ...))";
             case "TUMBLE_START", "TUMBLE_END", "HOP_START", "HOP_END", "SESSION_START", "SESSION_END" ->
                 "use window_start and window_end of a window table function";
-            case "MEDIAN", "PERCENTILE_CONT", "PERCENTILE_DISC" ->
-                "use ROW_NUMBER() and COUNT(*) OVER a window, with QUALIFY";
             case "LISTAGG", "STRING_AGG", "GROUP_CONCAT", "COLLECT" -> "use ARRAY_AGG";
             case "APPROX_COUNT_DISTINCT" -> "use COUNT(DISTINCT x)";
             case "COUNT_IF", "BOOL_AND", "BOOL_OR", "EVERY" -> "use COUNT(*) FILTER (WHERE ...)";
             case "ANY_VALUE" -> "use MIN";
-            case "DATE_TRUNC" -> "use FLOOR(ts TO unit)";
+            case "BIT_AND", "BIT_OR", "BIT_XOR" -> "use BITAND, BITOR or BITXOR for two values";
             case "DATEDIFF", "DATE_DIFF" -> "use TIMESTAMPDIFF";
             case "SIMILAR TO", "NOT SIMILAR TO", "RLIKE", "NOT RLIKE" -> "use REGEXP_LIKE";
             case "ILIKE", "NOT ILIKE" -> "use LOWER(x) LIKE";

@@ -49,6 +49,7 @@ public final class FunctionTable {
         TextFunctions.registerFunctions(this);
         TimeFunctions.registerFunctions(this);
         AstronomyFunctions.registerFunctions(this);
+        JsonFunctions.registerFunctions(this);
     }
 
     /** Refuses a name that is not a function, and otherwise returns it. */

@@ -3,6 +3,7 @@ package org.australis.sql.function;
 import static org.australis.sql.function.FunctionTable.bindCall;
 import static org.australis.sql.function.FunctionTable.createCall;
 
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import org.australis.core.schema.DataType;
@@ -71,6 +72,21 @@ final class MathFunctions {
             });
         }
         table.addAlias("TRUNC", "TRUNCATE");
+        for (ScalarFunction function : List.of(
+                ScalarFunction.BITAND,
+                ScalarFunction.BITOR,
+                ScalarFunction.BITXOR,
+                ScalarFunction.SHIFTLEFT,
+                ScalarFunction.SHIFTRIGHT)) {
+            table.addSignature(function, DataType.BIGINT, List.of(DataType.BIGINT, DataType.BIGINT));
+        }
+        table.addAlias("&", "BITAND");
+        table.addFunction(
+                "BITNOT",
+                1,
+                1,
+                arguments ->
+                        bindCall("BITXOR", arguments.getInteger(0), Literals.createNumber(BigDecimal.valueOf(-1))));
     }
 
     private static void addDoubleFunction(FunctionTable table, ScalarFunction function, int argumentCount) {

@@ -2,7 +2,10 @@ package org.australis.sql.function;
 
 import static org.australis.sql.function.FunctionTable.createCall;
 
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
 import org.australis.engine.expression.function.TimestampFormat;
@@ -39,6 +42,7 @@ final class TimeFunctions {
             return createCall(
                     ScalarFunction.DIVIDE, DataType.BIGINT, List.of(difference, getUnitInterval(arguments, 0)));
         });
+        table.addFunction("DATE_TRUNC", 2, 2, TimeFunctions::truncateTimestamp);
         table.addAlias("DAYOFMONTH", "DAY");
         table.addFunction("DAYOFYEAR", 1, 1, arguments -> extractField("DOY", arguments.getTimestamp(0)));
         table.addFunction("DAYOFWEEK", 1, 1, arguments -> extractField("DOW", arguments.getTimestamp(0)));
@@ -70,6 +74,27 @@ final class TimeFunctions {
             throw AustralisException.invalid(function + " supports the units from NANOSECOND to DAY, but not WEEK");
         }
         return createCall(function, timestamp.type(), List.of(timestamp, getUnitInterval(arguments, 1)));
+    }
+
+    /** A week begins on Monday. Up to that unit, a time column stays one. */
+    private static Expression truncateTimestamp(Arguments arguments) {
+        String unit = arguments.getUnit(0).toUpperCase(Locale.ROOT);
+        Expression timestamp = arguments.getTimestamp(1);
+        Integer monthCount = Map.of("MONTH", 1, "QUARTER", 3, "YEAR", 12).get(unit);
+        if (monthCount != null) {
+            return createCall(
+                    ScalarFunction.FLOOR_TO_MONTHS,
+                    timestamp.type(),
+                    List.of(timestamp, Literals.createNumber(BigDecimal.valueOf(monthCount))));
+        }
+        Expression length = Literals.createInterval(IntervalParser.getUnitLength(unit));
+        if (!unit.equals("WEEK")) {
+            return createCall(ScalarFunction.FLOOR, timestamp.type(), List.of(timestamp, length));
+        }
+        Expression mondayToEpoch = Literals.createInterval(3 * IntervalParser.getUnitLength("DAY"));
+        Expression shifted = FunctionTable.bindCall("+", timestamp, mondayToEpoch);
+        return FunctionTable.bindCall(
+                "-", createCall(ScalarFunction.FLOOR, shifted.type(), List.of(shifted, length)), mondayToEpoch);
     }
 
     private static Expression getUnitInterval(Arguments arguments, int index) {

@@ -35,6 +35,9 @@ final class TokenRewriter {
             NULL OF OFFSET ON ONLY OR ORDER OUTER OVER PARTITION QUALIFY RANGE RECURSIVE RIGHT ROW ROWS SELECT SIMILAR \
             SYMMETRIC SYSTEM_TIME TABLE TABLESAMPLE THEN TO TRAILING TRUE UNION UNKNOWN USING VALUES WHEN WHERE WINDOW WITH""".split(" "));
     private static final Set<String> FUNCTIONS_OF_A_UNIT = Set.of("EXTRACT", "TIMESTAMPADD", "TIMESTAMPDIFF");
+    /** Calcite reserves these, but parses no call of them. */
+    private static final Set<String> UNPARSED_FUNCTIONS = Set.of("CORR", "REGR_INTERCEPT", "REGR_R2", "REGR_SLOPE");
+
     private static final Set<String> CAST_FUNCTIONS = Set.of("CAST", "TRY_CAST");
 
     private final TokenCursor cursor;
@@ -152,13 +155,18 @@ final class TokenRewriter {
 
     private boolean needsQuotes(Token word) {
         String name = word.getUpperCaseText();
-        if (!word.text().chars().allMatch(character -> character < 128)) {
+        if (UNPARSED_FUNCTIONS.contains(name) || !word.text().chars().allMatch(character -> character < 128)) {
             return true;
         }
         boolean isUnit = previousWord.equals("TO")
                 || (previousWord.equals("(") && FUNCTIONS_OF_A_UNIT.contains(getEnclosingCall()));
         Token next = cursor.peekToken();
-        boolean beginsCallOrLiteral = next.matches("(") || next.kind() == Token.Kind.STRING || name.equals("INTERVAL");
+        boolean beginsCallOrLiteral = next.matches("(")
+                || next.kind() == Token.Kind.STRING
+                || name.equals("INTERVAL")
+                || (name.equals("WITHIN")
+                        && next.matches("GROUP")
+                        && cursor.peekToken(1).matches("("));
         return !isUnit && !beginsCallOrLiteral && !KEYWORDS.contains(name) && isReservedByCalcite.test(name);
     }
 

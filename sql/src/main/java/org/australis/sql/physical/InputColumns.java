@@ -86,14 +86,17 @@ public final class InputColumns {
         return Lists.map(aggregations, aggregation -> {
             int index = aggregation.argument() == null ? -1 : getIndex(aggregation.argument());
             String argumentName = index < 0 ? "*" : input.getField(index).name();
-            String name = aggregation.kind() + (aggregation.distinct() ? "(DISTINCT " : "(") + argumentName + ")";
+            String name = aggregation.kind() + (aggregation.distinct() ? "(DISTINCT " : "(") + argumentName
+                    + (aggregation.fraction() == null ? "" : ", " + aggregation.fraction()) + ")";
             return new AggregateCall(
                     aggregation.kind(),
                     index,
                     index < 0 ? DataType.BIGINT : input.getType(index),
                     aggregation.distinct(),
                     new Field(OperatorPlanner.abbreviateName(name), aggregation.type()),
-                    createSortKeys(aggregation.order()));
+                    createSortKeys(aggregation.order()),
+                    null,
+                    aggregation.fraction());
         });
     }
 }

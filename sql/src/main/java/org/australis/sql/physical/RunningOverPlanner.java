@@ -44,10 +44,10 @@ final class RunningOverPlanner {
         return function.equals(new WindowFunction.Rank(Ranking.ROW_NUMBER)) ? ROW_NUMBER : null;
     }
 
-    /** Refuses an aggregate whose result has all values, since each update would repeat them. */
+    /** Refuses an aggregate whose state has all values, since each step would copy them. */
     static void requireBoundedResults(List<Aggregation> aggregations, Position position) {
         for (Aggregation aggregation : aggregations) {
-            if (aggregation.kind() == AggregateCall.Kind.ARRAY_AGG) {
+            if (aggregation.kind().retainsAllValues()) {
                 throw position.createError(aggregation.kind()
                         + " over all rows of a key would grow without bound; use it in a window or a bounded frame");
             }

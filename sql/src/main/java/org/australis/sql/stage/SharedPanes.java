@@ -203,6 +203,8 @@ final class SharedPanes {
                                 term -> new SortKey(
                                         addOperand(branch.getArgument(term.column())),
                                         term.descending(),
-                                        term.nullsFirst()))));
+                                        term.nullsFirst())),
+                        null,
+                        call.fraction()));
     }
 }

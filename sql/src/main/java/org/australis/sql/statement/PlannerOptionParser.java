@@ -1,5 +1,11 @@
 package org.australis.sql.statement;
 
+import java.util.List;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.Placement;
+import org.australis.sql.syntax.Token;
+import org.australis.sql.time.TimeBounds;
+
 /** Reads the options of CREATE QUERY and CREATE MATERIALIZED VIEW that shape the plan. */
 final class PlannerOptionParser {
     private static final int MAX_PARALLELISM = 256;
@@ -9,7 +15,10 @@ final class PlannerOptionParser {
     static PlannerOptions parseOptions(OptionList options, boolean isMaterializedView) {
         if (isMaterializedView) {
             refuseOption(options, "key", "a materialized view is identified by its GROUP BY or PARTITION BY keys");
-            refuseOption(options, "retention", "the current rows of a materialized view are read from its whole record; use emit_interval to keep that small");
+            refuseOption(
+                    options,
+                    "retention",
+                    "the current rows of a materialized view are read from its whole record; use emit_interval to keep that small");
         } else {
             refuseOption(options, "emit_interval", "it applies only to a MATERIALIZED VIEW");
         }
@@ -17,7 +26,11 @@ final class PlannerOptionParser {
         return new PlannerOptions(
                 options.getChoice("placement", List.of(Placement.values())),
                 options.getInteger("parallelism", 1, MAX_PARALLELISM),
-                stateTtl == null ? null : stateTtl.equalsIgnoreCase("unlimited") ? Timestamps.END : options.getDuration("state_ttl", 0, TimeBounds.MAX_DURATION),
+                stateTtl == null
+                        ? null
+                        : stateTtl.equalsIgnoreCase("unlimited")
+                                ? Timestamps.END
+                                : options.getDuration("state_ttl", 0, TimeBounds.MAX_DURATION),
                 isMaterializedView ? options.getDuration("emit_interval", 0, TimeBounds.MAX_DURATION) : null);
     }
 

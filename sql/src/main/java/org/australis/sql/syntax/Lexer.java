@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.australis.core.AustralisException;
+import org.australis.core.AustralisException.Code;
 import org.australis.core.value.Values;
 
 /** Splits SQL text into tokens. It drops whitespace, comments and a byte-order mark. */
@@ -16,7 +17,7 @@ public final class Lexer {
     private static final Pattern WORD = Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_$]*+");
     private static final Pattern NUMBER = Pattern.compile("(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
     private static final Pattern SYMBOL =
-            Pattern.compile("<=|>=|<>|!=|=>|\\|\\||::|!?~[~*]?|\\$\\d{1,5}+|[-+*/%<>=(),.;\\[\\]]");
+            Pattern.compile("<=|>=|<>|!=|=>|\\|\\||::|!?~[~*]?|\\$\\d{1,5}+|[-+*/%&<>=(),.;\\[\\]]");
 
     private final String text;
     private final String origin;

@@ -1,5 +1,6 @@
 package org.australis.engine.expression.function;
 
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
@@ -53,5 +54,11 @@ public enum TimestampField {
             case MICROSECOND -> nanosOfMinute / Timestamps.MICROSECOND;
             case NANOSECOND -> nanosOfMinute;
         };
+    }
+
+    public static long floorToMonths(long timestamp, long monthCount) throws EvaluationException {
+        LocalDate date = LocalDate.ofInstant(Timestamps.toInstant(timestamp), ZoneOffset.UTC);
+        LocalDate start = date.withDayOfMonth(1).minusMonths((date.getMonthValue() - 1) % monthCount);
+        return ExactArithmetic.multiply(start.toEpochDay(), 86_400 * Timestamps.SECOND);
     }
 }
