@@ -6,9 +6,10 @@ import org.australis.core.io.Storage;
 
 /** Every stored format. A node refuses to start on a file whose format is not in {@link #ALL}. */
 public final class FileFormats {
-    public static final FileFormat CATALOG_COPY = new FileFormat("ACAT", 6, 3);
+    /** In version 7, a query has its state and its settings in one entry; so too in {@link #RAFT_LOG}. */
+    public static final FileFormat CATALOG_COPY = new FileFormat("ACAT", 7, 3);
 
-    public static final FileFormat RAFT_LOG = new FileFormat("ARFT", 6, 3);
+    public static final FileFormat RAFT_LOG = new FileFormat("ARFT", 7, 3);
 
     /** In version 2, the record of an entry begins with its log index, and in version 3 also with the term before it. */
     public static final FileFormat INGEST_LOG = new FileFormat("AILG", 3, 1);
@@ -39,7 +40,10 @@ public final class FileFormats {
     /** A snapshot of version 2 can have key tolerances, and a file of version 3 divided batches. */
     public static final FileFormat ALERT_STATE = new FileFormat("AALT", 4, 1);
 
+    public static final FileFormat IMMUTABLE_FILE = new FileFormat("AIMF", 1);
+
     private static final List<FileFormat> ALL = List.of(
+            IMMUTABLE_FILE,
             CATALOG_COPY,
             RAFT_LOG,
             INGEST_LOG,

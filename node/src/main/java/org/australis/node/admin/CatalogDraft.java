@@ -13,7 +13,9 @@ import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReleasedNameEntry;
 import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.VersionState;
 import org.australis.catalog.metadata.ViewEntry;
+import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.sql.QueryPlanner;
@@ -47,6 +49,20 @@ final class CatalogDraft implements SqlCatalog {
         return state;
     }
 
+    /** Returns a draft with the present content of this one, whose changes are discarded. */
+    CatalogDraft createPreview() {
+        CatalogDraft preview = new CatalogDraft(state);
+        preview.lastQueryId = lastQueryId;
+        return preview;
+    }
+
+    void requireUnusedName(String name) {
+        if (findTable(name) != null || findViewText(name) != null) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT, "a table or view named '" + name + "' already exists");
+        }
+    }
+
     long getNextQueryId() {
         return lastQueryId + 1;
     }
@@ -62,6 +78,11 @@ final class CatalogDraft implements SqlCatalog {
             CatalogLimits.checkNewEntry(Objects.requireNonNull(state.apply(change)), kind, name);
         }
         applyChange(kind, name, change);
+    }
+
+    /** Puts an existing {@code version} in {@code nextState}. */
+    void putState(QueryEntry version, VersionState nextState) {
+        putEntry(QueryEntry.KIND, version.name(), version.withState(nextState));
     }
 
     /** Puts a small entry that belongs to one just put. It checks no limit, so that the statement applies completely. */

@@ -3,26 +3,25 @@ package org.australis.node.admin;
 import java.util.List;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.RestoreEntry;
 import org.australis.catalog.metadata.RestoreHoldEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TableIdentityEntry;
+import org.australis.catalog.metadata.VersionState;
+import org.australis.catalog.metadata.VersionState.Draining.Phase;
 import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.AustralisException.Code;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
-import org.australis.sql.QueryPlanner;
-import org.australis.sql.ViewDescription;
 import org.australis.sql.statement.Statement;
+import org.australis.sql.statement.TableChanges;
 
 /** Applies the statements on tables and views, ALTER QUERY and DROP QUERY, to a draft. Each returns its message. */
 final class SchemaEditor {
@@ -39,7 +38,8 @@ final class SchemaEditor {
     /** Applies a statement completely or not at all. */
     String applyStatement(Statement statement) {
         if (statement instanceof Statement.CreateView view) {
-            return createView(view);
+            new ViewEditor(draft).putView(view);
+            return "created view " + view.name();
         }
         return statement.position().locateErrors(() -> switch (statement) {
             case Statement.CreateTable table -> createTable(table.definition());
@@ -53,7 +53,7 @@ final class SchemaEditor {
     }
 
     private String createTable(TableDefinition definition) {
-        requireUnusedName(definition.name());
+        draft.requireUnusedName(definition.name());
         draft.putEntry(TableEntry.KIND, definition.name(), new TableEntry(definition, 0, List.of()));
         RestoreHoldEntry hold = draft.getSnapshot().find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME);
         if (hold != null) {
@@ -65,28 +65,12 @@ final class SchemaEditor {
 
     private String alterTable(Statement.AlterTable change) {
         TableEntry table = draft.getSnapshot().get(TableEntry.KIND, change.table());
-        if (table.definition().reference()) {
-            throw AustralisException.invalid("'" + change.table() + "' is a reference table, which has no event time");
-        }
+        TableDefinition definition = TableChanges.applyChange(table.definition(), change);
         draft.putEntry(
                 TableEntry.KIND,
                 change.table(),
-                new TableEntry(
-                        table.definition().withOptions(change.options()), table.membershipVersion(), table.streams()));
+                new TableEntry(definition, table.membershipVersion(), table.streams()));
         return "altered table " + change.table();
-    }
-
-    private String createView(Statement.CreateView view) {
-        // The planner's errors have their own, more exact position.
-        ViewDescription description = QueryPlanner.validateView(view.select(), draft);
-        return view.position().locateErrors(() -> {
-            requireUnusedName(view.name());
-            draft.putEntry(
-                    ViewEntry.KIND,
-                    view.name(),
-                    new ViewEntry(view.name(), view.select().text(), description.dependencies()));
-            return "created view " + view.name();
-        });
     }
 
     private String resumeQuery(String name) {
@@ -102,10 +86,9 @@ final class SchemaEditor {
         int failureCount = 0;
         for (QueryEntry version : query.listVersions(draft.getSnapshot())) {
             failureCount += draft.deleteFailures(version);
-            RecordEndEntry recordEnd = RecordEndEntry.find(draft.getSnapshot(), version);
+            VersionState.Ended recordEnd = version.findRecordEnd();
             if (recordEnd != null && recordEnd.end() < recordEnd.maxEnd()) {
-                draft.putEntry(
-                        RecordEndEntry.KIND, RecordEndEntry.formatName(version), recordEnd.withEnd(recordEnd.maxEnd()));
+                draft.putState(version, recordEnd.withEnd(recordEnd.maxEnd()));
                 failureCount++;
             }
             failureCount += resumeRepairs(version);
@@ -152,11 +135,13 @@ final class SchemaEditor {
                 QueryFailures failures = QueryFailures.read(draft.getSnapshot(), version);
                 // Only a fence shows whether the input of a replaced version has reached its boundary.
                 boolean needsFence = version.id() != query.id() && failures.findQueryFailure() == null;
-                DrainEntry drain =
-                        new DrainEntry(version.id(), Timestamps.BEGINNING, false, needsFence, failures.findRecordEnd());
-                draft.putCompanionEntry(DrainEntry.KIND, drain.toName(), drain);
+                draft.putState(
+                        version,
+                        new VersionState.Draining(
+                                needsFence ? Phase.FENCING : Phase.REPORTING,
+                                Timestamps.BEGINNING,
+                                failures.findRecordEnd()));
             }
-            draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped());
         }
         return "dropped query " + drop.name() + "; its record is kept";
     }
@@ -166,6 +151,13 @@ final class SchemaEditor {
             return reportAbsence(ViewEntry.KIND, drop.name(), drop.ifExists());
         }
         requireNoDependentView(drop.name());
+        List<ViewEditor.Reader> readers = new ViewEditor(draft).listReaders(List.of(drop.name()));
+        if (!readers.isEmpty()) {
+            throw new AustralisException(
+                    Code.CONFLICT,
+                    "query '" + readers.getFirst().query().name() + "' reads '" + drop.name()
+                            + "'; drop it first, or use CREATE OR REPLACE VIEW");
+        }
         draft.deleteEntry(ViewEntry.KIND, drop.name());
         draft.releaseName(ViewEntry.KIND, drop.name(), List.of());
         return "dropped view " + drop.name();
@@ -196,12 +188,6 @@ final class SchemaEditor {
         draft.deleteEntry(ReferenceTableEntry.KIND, name);
         draft.releaseName(TableEntry.KIND, name, List.of());
         return "dropped table " + name;
-    }
-
-    private void requireUnusedName(String name) {
-        if (draft.findTable(name) != null || draft.findViewText(name) != null) {
-            throw new AustralisException(Code.CONFLICT, "a table or view named '" + name + "' already exists");
-        }
     }
 
     private void requireNoDependentView(String name) {

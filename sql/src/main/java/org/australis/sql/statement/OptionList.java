@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
@@ -38,12 +39,7 @@ final class OptionList {
 
         cursor.expectToken("(");
         do {
-            Token name = cursor.readValue("an option name");
-            if (!knownNames.contains(name.getLowerCaseText())) {
-                throw name.position()
-                        .createError("unknown option " + name.formatForMessage() + "; expected one of "
-                                + String.join(", ", knownNames));
-            }
+            Token name = readName(cursor, knownNames);
             cursor.expectToken("=");
             if (cursor.peekToken(1).kind() == Token.Kind.STRING) {
                 cursor.acceptTokens("TIMESTAMP");
@@ -52,6 +48,16 @@ final class OptionList {
         } while (cursor.acceptTokens(","));
         cursor.expectToken(")");
         return options;
+    }
+
+    static Token readName(TokenCursor cursor, List<String> knownNames) {
+        Token name = cursor.readValue("an option name");
+        if (!knownNames.contains(name.getLowerCaseText())) {
+            throw name.position()
+                    .createError("unknown option " + name.formatForMessage() + "; expected one of "
+                            + String.join(", ", knownNames));
+        }
+        return name;
     }
 
     private void addOption(Token name, Token value) {
@@ -73,6 +79,14 @@ final class OptionList {
     String findText(String name) {
         Token value = values.get(name);
         return value == null ? null : value.text();
+    }
+
+    /** Returns the text of each option by name. */
+    Map<String, String> getTexts() {
+        Map<String, String> texts = new TreeMap<>();
+        values.forEach((name, value) -> texts.put(name, value.text()));
+
+        return texts;
     }
 
     int getInteger(String name, int defaultValue, int maximum) {
