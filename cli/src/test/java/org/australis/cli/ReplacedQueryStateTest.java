@@ -29,7 +29,8 @@ class ReplacedQueryStateTest extends SingleNodeFixture {
                             .skip(1))
                     .map(line -> line.replaceFirst(",.*,", " "))
                     .isEqualTo(List.of("new " + second, "confirmed " + second));
-            runCommand("sql", "-e", "CREATE OR REPLACE" + QUERY + " WHERE n <> -1 - " + second).assertSuccess();
+            runCommand("sql", "-e", "CREATE OR REPLACE" + QUERY + " WHERE n <> -1 - " + second)
+                    .assertSuccess();
         }
         assertThat(subscribeUntil(4.5).assertSuccess().output()).doesNotContain("new");
 

@@ -55,6 +55,13 @@ public final class QueryPlanner {
         return new ViewDescription(resolver.bindQuery(select).schema(), resolver.listDependencies());
     }
 
+    /** Returns the tables and views that the SQL of a query or a materialized view reads. */
+    public static List<String> listDependencies(SqlText select, SqlCatalog catalog) {
+        NameResolver resolver = NameResolver.createForQuery(catalog, true);
+        resolver.bindQuery(select);
+        return resolver.listDependencies();
+    }
+
     /**
      * Compiles a scalar expression over the text fields {@code input}, and converts its value to {@code resultType}. FROM_MJD
      * rounds to the precision of a TIMESTAMP {@code resultType}. For an integer {@code resultType}, a fraction is a failure.

@@ -106,7 +106,7 @@ public final class LocalScript {
         }
         QueryPlan plan =
                 QueryPlanner.plan(query.select(), catalog, query.options().plannerOptions());
-        query.options().resolveKeyColumns(plan.schema());
+        query.options().resolveKeyColumns(plan);
         queries.put(
                 query.name(),
                 new Query(query.name(), plan, resolveStart(query.options().start())));

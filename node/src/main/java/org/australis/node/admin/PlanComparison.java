@@ -53,7 +53,7 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
         if (!ignoresStreams && plans.stream().anyMatch(plan -> arePlansEqual(query.plan(), plan))) {
             return new PlanComparison("", null);
         }
-        boolean readsView = QueryPlanner.validateView(select, catalog).dependencies().stream()
+        boolean readsView = QueryPlanner.listDependencies(select, catalog).stream()
                 .anyMatch(name -> catalog.findViewText(name) != null);
         return plans.stream()
                 .filter(plan -> listTopology(plan).equals(listTopology(query.plan())))

@@ -70,7 +70,8 @@ final class QueryCreator {
             }
             return query;
         });
-        return "created query " + name + " with start " + Timestamps.format(query.start());
+        return (query.plan().upsertLog() == null ? "created query " : "created materialized view ") + name
+                + " with start " + Timestamps.format(query.start());
     }
 
     /** Plans the successor of {@code oldVersion}. Its start is the earliest that the trim limits allow, and its span has the option start and the range of allowed boundaries. */
@@ -97,7 +98,7 @@ final class QueryCreator {
     private QueryEntry planQuery(Statement.CreateQuery statement, StartOption startOption, InputTimes inputTimes) {
         QueryOptions options = statement.options();
         QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
-        List<Integer> keyColumns = options.resolveKeyColumns(plan.schema());
+        List<Integer> keyColumns = options.resolveKeyColumns(plan);
         return statement.position().locateErrors(() -> {
             requireLoadedReferenceTables(plan);
             ReferenceMemory.checkQuery(plan, draft.getSnapshot());

@@ -86,7 +86,7 @@ record Redeployment(CatalogDraft draft, ClusterConfig config) {
         // As for a view. This entry is small, and no replica reads it.
         draft.putCompanionEntry(
                 QueryIdentityEntry.KIND, existing.name(), QueryIdentityEntry.resolveIdentity(snapshot, existing));
-        
+
         return "query " + existing.name() + " is unchanged";
     }
 
@@ -107,7 +107,7 @@ record Redeployment(CatalogDraft draft, ClusterConfig config) {
         try {
             QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
             return PlanComparison.arePlansEqual(query.plan(), plan)
-                    && query.keyColumns().equals(options.resolveKeyColumns(plan.schema()))
+                    && query.keyColumns().equals(options.resolveKeyColumns(plan))
                     && QueryIdentityEntry.resolveIdentity(draft.getSnapshot(), query)
                             .keyTolerances()
                             .equals(options.resolveKeyTolerances(plan.schema()));

@@ -48,7 +48,8 @@ final class StoredDefinitions {
     }
 
     private static String formatQuery(QueryEntry query, Map<String, String> options) {
-        return StatementFormatter.formatQuery(query.resolveQueryName(), options, query.sql());
+        return StatementFormatter.formatQuery(
+                query.resolveQueryName(), query.plan().upsertLog() != null, options, query.sql());
     }
 
     private static Map<String, String> resolveOptions(QueryEntry query, CatalogSnapshot snapshot) {

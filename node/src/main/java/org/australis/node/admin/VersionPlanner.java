@@ -151,6 +151,11 @@ final class VersionPlanner {
 
     /** Throws INVALID unless a subscriber of {@code oldVersion} can read the rows of {@code candidate}. */
     static void requireCompatibleResult(QueryEntry oldVersion, QueryEntry candidate) {
+        if (oldVersion.plan().upsertLog() != null || candidate.plan().upsertLog() != null) {
+            throw AustralisException.invalid(
+                    "a materialized view can neither be changed nor replace a query, since the rows of the old version would remain; drop "
+                            + oldVersion.name() + " with PURGE and create it again, or use another name");
+        }
         Schema expected = oldVersion.plan().schema();
         Schema actual = candidate.plan().schema();
         if (!acceptsRowsOf(expected, actual)) {

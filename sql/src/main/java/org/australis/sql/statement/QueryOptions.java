@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.KeyTolerance;
 import org.australis.core.schema.Schema;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.plan.UpsertLog;
 import org.australis.sql.syntax.Position;
 
 /**
@@ -34,7 +36,13 @@ public record QueryOptions(
         long retentionNanos,
         Position keyPosition,
         Map<String, String> declaredOptions) {
-    /** Returns the indexes of the key columns in the query's result. */
+    /** Returns the indexes of the key columns in the result of {@code plan}. A materialized view has its own. */
+    public List<Integer> resolveKeyColumns(QueryPlan plan) {
+        UpsertLog log = plan.upsertLog();
+        return log == null ? resolveKeyColumns(plan.schema()) : log.keyColumns();
+    }
+
+    /** Returns the indexes of the columns that the option key names. */
     public List<Integer> resolveKeyColumns(Schema schema) {
         if (keyTerms.isEmpty()) {
             return IntStream.range(0, schema.size()).boxed().toList();

@@ -48,8 +48,9 @@ public final class StatementFormatter {
         return "CREATE VIEW " + formatName(name) + " AS " + select;
     }
 
-    public static String formatQuery(String name, Map<String, String> options, String select) {
-        return "CREATE QUERY " + formatName(name) + formatOptions(options) + " AS " + select;
+    public static String formatQuery(String name, boolean isMaterialized, Map<String, String> options, String select) {
+        return (isMaterialized ? "CREATE MATERIALIZED VIEW " : "CREATE QUERY ") + formatName(name)
+                + formatOptions(options) + " AS " + select;
     }
 
     /** Returns the value of the option {@code key}. */

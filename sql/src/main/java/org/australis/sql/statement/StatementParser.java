@@ -12,7 +12,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
-import org.australis.engine.plan.Placement;
 import org.australis.sql.statement.Statement.OnExisting;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
@@ -25,13 +24,23 @@ public final class StatementParser {
     private static final int MAX_STATEMENT_COUNT = 50_000;
     private static final int MAX_STREAM_NAME_LENGTH = 256;
     private static final int MAX_REPLICA_COUNT = 64;
-    private static final int MAX_PARALLELISM = 256;
+
     private static final int DEFAULT_REPLICA_COUNT = 2;
     private static final long DEFAULT_MAX_DELAY = 3 * Timestamps.SECOND;
     private static final long LARGEST_MAX_DELAY = 86_400 * Timestamps.SECOND;
     private static final List<String> STREAM_OPTIONS = List.of("region", "site", "start", "paused");
     private static final List<String> QUERY_OPTIONS = List.of(
-            "max_delay", "replicas", "regions", "placement", "parallelism", "start", "key", "retention", "boundary");
+            "max_delay",
+            "replicas",
+            "regions",
+            "placement",
+            "parallelism",
+            "start",
+            "key",
+            "retention",
+            "boundary",
+            "state_ttl",
+            "emit_interval");
 
     private final TokenCursor cursor;
 
@@ -96,7 +105,9 @@ public final class StatementParser {
         if (cursor.acceptTokens("SHOW", "CREATE")) {
             Statement.ObjectKind kind = cursor.acceptTokens("REFERENCE", "TABLE")
                     ? Statement.ObjectKind.TABLE
-                    : parseKeyword(Statement.ObjectKind.values());
+                    : cursor.acceptTokens("MATERIALIZED", "VIEW")
+                            ? Statement.ObjectKind.QUERY
+                            : parseKeyword(Statement.ObjectKind.values());
             return new Statement.ShowCreate(
                     position, kind, parseObjectName(kind.name().toLowerCase(Locale.ROOT)));
         }
@@ -128,15 +139,17 @@ public final class StatementParser {
         if (cursor.acceptTokens("VIEW")) {
             return parseCreateView(position, parseIfNotExists());
         }
-        if (cursor.acceptTokens("QUERY")) {
-            return parseCreateQuery(position, parseIfNotExists());
+        boolean isMaterialized = cursor.acceptTokens("MATERIALIZED", "VIEW");
+        if (isMaterialized || cursor.acceptTokens("QUERY")) {
+            return parseCreateQuery(position, parseIfNotExists(), isMaterialized);
         }
         if (cursor.acceptTokens("OR", "REPLACE")) {
             if (cursor.acceptTokens("VIEW")) {
                 return parseCreateView(position, OnExisting.REPLACE);
             }
-            if (cursor.acceptTokens("QUERY")) {
-                return parseCreateQuery(position, OnExisting.REPLACE);
+            isMaterialized = cursor.acceptTokens("MATERIALIZED", "VIEW");
+            if (isMaterialized || cursor.acceptTokens("QUERY")) {
+                return parseCreateQuery(position, OnExisting.REPLACE, isMaterialized);
             }
             throw cursor.createSyntaxError("QUERY or VIEW");
         }
@@ -176,14 +189,14 @@ public final class StatementParser {
                 onExisting);
     }
 
-    private Statement.CreateQuery parseCreateQuery(Position position, OnExisting onExisting) {
+    private Statement.CreateQuery parseCreateQuery(Position position, OnExisting onExisting, boolean isMaterialized) {
         String name = parseObjectName("query");
-        QueryOptions options = parseQueryOptions(position);
+        QueryOptions options = parseQueryOptions(position, isMaterialized);
         cursor.expectToken("AS");
         return new Statement.CreateQuery(position, name, options, parseSelect(), onExisting);
     }
 
-    private QueryOptions parseQueryOptions(Position position) {
+    private QueryOptions parseQueryOptions(Position position, boolean isMaterialized) {
         OptionList options = OptionList.parseOptions(cursor, QUERY_OPTIONS);
         List<String> regions = options.getList("regions");
         int replicaCount =
@@ -197,9 +210,7 @@ public final class StatementParser {
                 options.getDuration("max_delay", DEFAULT_MAX_DELAY, LARGEST_MAX_DELAY),
                 replicaCount,
                 regions,
-                new PlannerOptions(
-                        options.getChoice("placement", List.of(Placement.values())),
-                        options.getInteger("parallelism", 1, MAX_PARALLELISM)),
+                PlannerOptionParser.parseOptions(options, isMaterialized),
                 options.getStart(),
                 options.findTimestamp("boundary"),
                 options.getList("key"),
@@ -243,7 +254,7 @@ public final class StatementParser {
     }
 
     private Statement parseDrop(Position position) {
-        if (cursor.acceptTokens("QUERY")) {
+        if (cursor.acceptTokens("QUERY") || cursor.acceptTokens("MATERIALIZED", "VIEW")) {
             boolean ifExists = cursor.acceptTokens("IF", "EXISTS");
             return new Statement.DropQuery(position, parseObjectName("query"), ifExists, cursor.acceptTokens("PURGE"));
         }
@@ -265,12 +276,15 @@ public final class StatementParser {
             }
             return new Statement.AnalyzeQuery(position, parseObjectName("query"));
         }
-        if (cursor.acceptTokens("CREATE", "QUERY") || cursor.acceptTokens("CREATE", "OR", "REPLACE", "QUERY")) {
-            Statement.CreateQuery query = parseCreateQuery(position, parseIfNotExists());
+        boolean isMaterialized = cursor.acceptTokens("CREATE", "MATERIALIZED", "VIEW");
+        if (isMaterialized
+                || cursor.acceptTokens("CREATE", "QUERY")
+                || cursor.acceptTokens("CREATE", "OR", "REPLACE", "QUERY")) {
+            Statement.CreateQuery query = parseCreateQuery(position, parseIfNotExists(), isMaterialized);
             return new Statement.ExplainSelect(position, query.options(), query.select());
         }
         if (isAtSelect()) {
-            return new Statement.ExplainSelect(position, parseQueryOptions(position), parseSelect());
+            return new Statement.ExplainSelect(position, parseQueryOptions(position, false), parseSelect());
         }
         return new Statement.ExplainQuery(position, parseObjectName("query"));
     }
