@@ -148,18 +148,18 @@ public final class PipelineCompiler {
             case PlanNode.WindowAssign assign -> () -> new WindowAssignOperator(assign, queryStart, isOutputRetained);
             case PlanNode.SessionAssign session -> () -> new SessionOperator(session, queryStart);
             case PlanNode.ClusterAssign cluster -> () -> new SessionOperator(cluster, queryStart);
-            case PlanNode.Throttle throttle -> () -> new ThrottleOperator(throttle, queryStart);
-            case PlanNode.OrderedOver over -> () -> new OrderedOverOperator(over, queryStart);
+            case PlanNode.Throttle throttle -> () -> new ThrottleOperator(throttle, queryStart, options.storeFiles());
+            case PlanNode.OrderedOver over -> () -> new OrderedOverOperator(over, queryStart, options.storeFiles());
             case PlanNode.WindowAggregate aggregate ->
                 () -> new WindowAggregateOperator(aggregate, queryStart, options.memoryQuotaBytes(), null);
             case PlanNode.GroupAggregate aggregate ->
                 () -> new GroupAggregateOperator(aggregate, options.memoryQuotaBytes());
             case PlanNode.TopN topN -> () -> new TopNOperator(topN);
-            case PlanNode.Over over -> () -> new OverOperator(over);
-            case PlanNode.RunningOver over -> RunningAggregateOperator.compile(over, queryStart);
-            case PlanNode.RunningAggregate aggregate -> RunningAggregateOperator.compile(aggregate, queryStart);
-            case PlanNode.RunningTopN topN -> () -> new RunningTopNOperator(topN, queryStart);
-            case PlanNode.StartFilter _ -> () -> new StartFilterOperator(queryStart);
+case PlanNode.Over over -> () -> new OverOperator(over, options.storeFiles());
+case PlanNode.RunningOver over -> RunningAggregateOperator.compile(over, queryStart, options.storeFiles());
+case PlanNode.RunningAggregate aggregate -> RunningAggregateOperator.compile(aggregate, queryStart, options.storeFiles());
+case PlanNode.RunningTopN topN -> () -> new RunningTopNOperator(topN, queryStart, options.storeFiles());
+case PlanNode.StartFilter _ -> () -> new StartFilterOperator(queryStart);
             case PlanNode.IntervalJoin join ->
                 join.limit() == null ? IntervalJoinOperator.compile(join) : LookupJoinOperator.compile(join);
             case PlanNode.TemporalJoin join -> LookupJoinOperator.compile(join);

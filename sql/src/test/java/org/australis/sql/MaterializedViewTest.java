@@ -136,8 +136,8 @@ class MaterializedViewTest {
     @ParameterizedTest
     @CsvSource(delimiterString = "==>", quoteCharacter = '"', textBlock = """
             SELECT k, COUNT(*), COUNT(DISTINCT site), MAX(tag) FROM a GROUP BY k ==> 0
-            SELECT k, COUNT(DISTINCT x) FROM a GROUP BY k ==> 1000
-            SELECT x, COUNT(*), COUNT(DISTINCT site) FROM a GROUP BY x ==> 1000
+            SELECT k, SUM(x) FROM a GROUP BY k ==> 1000
+            SELECT x, COUNT(*), MAX(tag) FROM a GROUP BY x ==> 1000
             SELECT * FROM a QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY ts DESC) = 1 ==> 0
             SELECT * FROM a QUALIFY ROW_NUMBER() OVER (PARTITION BY x ORDER BY ts DESC) = 1 ==> 1000
             """)

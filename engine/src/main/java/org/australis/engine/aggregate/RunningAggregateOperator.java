@@ -24,9 +24,6 @@ public final class RunningAggregateOperator implements Operator {
     private final PendingRows pendingRows;
     private final RunningGroups groups;
 
-    /** No later row has a time below this. */
-    private long timeLimit = Timestamps.BEGINNING;
-
     private long errorCount;
 
     /** {@code over} is null for a {@link PlanNode.RunningAggregate}. */
@@ -36,31 +33,31 @@ public final class RunningAggregateOperator implements Operator {
             PlanNode.@Nullable RunningOver over,
             long queryStart) {}
 
-    private RunningAggregateOperator(Program program) {
+    private RunningAggregateOperator(Program program, RunningGroups groups) {
         this.program = program;
         pendingRows = new PendingRows(
                 program.over() == null
                         ? PendingRows.RESULT_TIME
                         : program.over().time().index());
-        groups = new RunningGroups(program.groups());
+        this.groups = groups;
     }
 
-    public static Supplier<Operator> compile(PlanNode.RunningAggregate node, long queryStart) {
+    public static Supplier<Operator> compile(PlanNode.RunningAggregate node, long queryStart, @Nullable StoreFiles files) {
         Program program = new Program(
                 RunningGroups.Program.create(node.input().schema(), node.keys(), node.calls(), node.stateTtl()),
                 listResultTypes(node.calls()),
                 null,
                 queryStart);
-        return () -> new RunningAggregateOperator(program);
+        return () -> new RunningAggregateOperator(program, new RunningGroups(program.groups(), files));
     }
 
-    public static Supplier<Operator> compile(PlanNode.RunningOver node, long queryStart) {
+    public static Supplier<Operator> compile(PlanNode.RunningOver node, long queryStart, @Nullable StoreFiles files) {
         Program program = new Program(
                 RunningGroups.Program.create(node.input().schema(), node.keys(), node.calls(), node.stateTtl()),
                 listResultTypes(node.calls()),
                 node,
                 queryStart);
-        return () -> new RunningAggregateOperator(program);
+        return () -> new RunningAggregateOperator(program, new RunningGroups(program.groups(), files));
     }
 
     private static List<PhysicalType> listResultTypes(List<AggregateCall> calls) {
@@ -75,22 +72,17 @@ public final class RunningAggregateOperator implements Operator {
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
         PlanNode.RunningOver over = program.over();
-        timeLimit = over == null
+        long timeLimit = over == null
                 ? boundary
                 : Timestamps.subtract(boundary, over.time().maxOffset());
         Batch rows = pendingRows.removeBefore(timeLimit).slice(program.queryStart(), Timestamps.END);
-        if (rows.isEmpty()) {
-            return;
-        }
-        if (over == null) {
-            emitUpdates(rows, output);
-        } else {
-            emitExtendedRows(over, rows, output);
-        }
-        groups.compactIfDue(timeLimit);
-    }
+        if (!rows.isEmpty()) {
+if (over == null) { emitUpdates(rows, output); } else { emitExtendedRows(over, rows, output); }
+}
+groups.expireEntries(timeLimit);
+}
 
-    /** Emits one row for each key and time, at the last input row that has them. */
+/** Emits one row for each key and time, at the last input row that has them. */
     private void emitUpdates(Batch rows, Consumer<Batch> output) {
         RunningGroups.Step step = groups.beginStep(rows);
         Batch keys = step.buildKeys();
@@ -153,10 +145,9 @@ public final class RunningAggregateOperator implements Operator {
 
     @Override
     public Operator fork() {
-        RunningAggregateOperator copy = new RunningAggregateOperator(program);
+        RunningAggregateOperator copy = new RunningAggregateOperator(program, groups.fork());
         copy.pendingRows.copyFrom(pendingRows);
-        copy.groups.copyFrom(groups);
-        copy.timeLimit = timeLimit;
+        
         copy.errorCount = errorCount;
         return copy;
     }
@@ -165,14 +156,14 @@ public final class RunningAggregateOperator implements Operator {
     public void writeState(WireWriter writer) {
         writer.writeVarLong(errorCount);
         pendingRows.writeState(writer);
-        groups.writeState(writer);
+        
     }
 
     @Override
     public void readState(WireReader reader) {
         errorCount = reader.readVarLong();
         pendingRows.readState(reader);
-        groups.readState(reader);
+        
     }
 
     @Override
@@ -181,21 +172,9 @@ public final class RunningAggregateOperator implements Operator {
     }
 
     @Override
-    public long estimateResizeBytes(long rowCount) {
-        return groups.estimateResizeBytes(rowCount);
-    }
+    public List<KeyedStore> listStores() { return groups.listStores(); }
 
-    @Override
-    public long estimateExpiredBytes() {
-        return groups.estimateExpiredBytes(timeLimit);
-    }
-
-    @Override
-    public void freeExpiredRows() {
-        groups.freeExpiredEntries(timeLimit);
-    }
-
-    @Override
+@Override
     public long getErrorCount() {
         return errorCount;
     }

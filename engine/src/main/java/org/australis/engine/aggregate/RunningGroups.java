@@ -16,19 +16,19 @@ import org.australis.core.wire.WireWriter;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.KeyTable;
-import org.australis.engine.state.LatestEntries;
 
 /**
  * The aggregates of each key over all of its rows so far. A {@link Step} reads the entries of its own keys, and appends the new ones.
  *
  * <p>A key restarts at a row that is more than {@code stateTtl} after its previous one. Its entry has the key, the time of its last
  * restart and the state columns. A DISTINCT call is a plain call on a copy of its argument in which each repeated value is NULL. For
- * that, each pair of a key and a value has an entry, with the time of the value's first row since the restart.
+ * that, each pair of a key and a value has an entry, with the time of the value's first row since the restart. A key that never
+ * restarts needs those at any age, so they do not expire.
  */
 final class RunningGroups {
     private final Program program;
-    private final LatestEntries states;
-    private final List<LatestEntries> distinctValues;
+    private final KeyedStore states;
+private final List<KeyedStore> distinctValues;
 
     /**
      * What the instances of one operator share.
@@ -63,91 +63,54 @@ final class RunningGroups {
         }
     }
 
-    RunningGroups(Program program) {
-        this.program = program;
-        states = createEntries(program.input(), program.aggregation().keys());
-        distinctValues = program.distinctArguments().stream()
-                .map(argument -> createEntries(program.input(), program.listPairColumns(argument)))
-                .toList();
-    }
+    RunningGroups(Program program, @Nullable StoreFiles files) {
+this.program = program;
+Aggregation aggregation = program.aggregation();
+Schema stateSchema = program.input().select(aggregation.keys()).append(List.of(PlanNode.RESULT_TIME_FIELD)).append(PartialAggregateLayout.listStateFields(aggregation.calls()));
+states = createStore(stateSchema, aggregation.keys().size(), program.stateTtl(), files);
+distinctValues = program.distinctArguments().stream()
+.map(argument -> program.input().select(program.listPairColumns(argument)))
+.map(pairSchema -> createStore(pairSchema, pairSchema.size(), Timestamps.END, files))
+.toList();
+}
 
-    /** Begins a step over a non-empty batch whose times are ascending, and later than those of all earlier steps. */
+private RunningGroups(RunningGroups source) {
+program = source.program;
+states = source.states.fork();
+distinctValues = source.distinctValues.stream().map(KeyedStore::fork).toList();
+}
+
+RunningGroups fork() { return new RunningGroups(this); }
+
+/** Begins a step over a non-empty batch whose times are ascending, and later than those of all earlier steps. */
     Step beginStep(Batch rows) {
         return new Step(rows);
     }
 
-    /** Frees entries if that is due. No later row has a time below {@code timeLimit}. */
-    void compactIfDue(long timeLimit) {
-        if (streamEntries().anyMatch(entries -> entries.isCompactionDue(program.stateTtl() != Timestamps.END))) {
-            freeExpiredEntries(timeLimit);
-        }
-    }
+    /** Call it at each boundary. No later row has a time below {@code timeLimit}. */
+void expireEntries(long timeLimit) {
+states.expireBefore(Timestamps.subtract(timeLimit, program.stateTtl()));
+distinctValues.forEach(store -> store.expireBefore(Timestamps.BEGINNING));
+}
 
-    void freeExpiredEntries(long timeLimit) {
-        long minTime = Timestamps.subtract(timeLimit, program.stateTtl());
-        for (int index = 0; minTime != Timestamps.BEGINNING && index < distinctValues.size(); index++) {
-            distinctValues.get(index).compactLog(pairs -> selectCurrentPairs(pairs, minTime));
-        }
-        states.compactLog(entries -> entries.slice(minTime, Timestamps.END));
-    }
+List<KeyedStore> listStores() { return Stream.concat(Stream.of(states), distinctValues.stream()).toList(); }
 
-    long estimateExpiredBytes(long timeLimit) {
-        return states.estimateExpiredBytes(Timestamps.subtract(timeLimit, program.stateTtl()));
-    }
+long estimateBytes() {
+long total = states.estimateHeapBytes();
+for (KeyedStore store : distinctValues) { total += store.estimateHeapBytes(); }
+return total;
+}
 
-    void copyFrom(RunningGroups source) {
-        states.copyFrom(source.states);
-        for (int index = 0; index < distinctValues.size(); index++) {
-            distinctValues.get(index).copyFrom(source.distinctValues.get(index));
-        }
-    }
+private static KeyedStore createStore(Schema schema, int keyColumnCount, long retention, @Nullable StoreFiles files) {
+return new KeyedStore(new StoreLayout(StoreLayout.listTypes(schema), listLeadingColumns(keyColumnCount), -1, 1, retention), StoreFiles.allowsFiles(retention) ? files : null);
+}
 
-    void writeState(WireWriter writer) {
-        streamEntries().forEach(entries -> entries.writeState(writer));
-    }
+/** Reads the entry of each of {@code keys}. A hot key is in many rows, so this is cheaper than a read of the rows. */
+private static Batch readEntries(KeyedStore store, KeyTable keys, int keyColumnCount) {
+return store.readHistory(keys.buildBatch(), listLeadingColumns(keyColumnCount), Timestamps.BEGINNING);
+}
 
-    void readState(WireReader reader) {
-        streamEntries().forEach(entries -> entries.readState(reader));
-    }
-
-    long estimateBytes() {
-        long total = states.estimateBytes();
-        for (LatestEntries entries : distinctValues) {
-            total += entries.estimateBytes();
-        }
-        return total;
-    }
-
-    long estimateResizeBytes(long rowCount) {
-        return streamEntries()
-                .mapToLong(entries -> entries.estimateResizeBytes(rowCount))
-                .sum();
-    }
-
-    private Stream<LatestEntries> streamEntries() {
-        return Stream.concat(Stream.of(states), distinctValues.stream());
-    }
-
-    /** Keeps the values that a key has had since its last restart, if its last row is not before {@code minTime}. */
-    private Batch selectCurrentPairs(Batch pairs, long minTime) {
-        List<Integer> keyColumns =
-                listLeadingColumns(program.aggregation().keys().size());
-        KeyTable keys = new KeyTable(program.aggregation().keyTypes(), 0);
-        int[] ids = keys.assignIds(pairs, keyColumns);
-        Batch history = states.readHistory(keys).slice(minTime, Timestamps.END);
-        long[] restartTimes = BatchChunks.repeatTime(Timestamps.END, keys.size());
-        int[] historyIds = assignEntryIds(keys, history, keyColumns.size());
-        for (int row = 0; row < historyIds.length; row++) {
-            restartTimes[historyIds[row]] = history.getLongs(keyColumns.size())[row];
-        }
-        return BatchChunks.filterRows(pairs, row -> pairs.times()[row] >= restartTimes[ids[row]]);
-    }
-
-    private static LatestEntries createEntries(Schema input, List<Integer> keys) {
-        return new LatestEntries(KeyTable.listTypes(input, keys), listLeadingColumns(keys.size()));
-    }
-
-    private static List<Integer> listLeadingColumns(int count) {
+private static List<Integer> listLeadingColumns(int count) {
         return IntStream.range(0, count).boxed().toList();
     }
 
@@ -170,7 +133,7 @@ final class RunningGroups {
 
         private Step(Batch input) {
             keyIds = keys.assignIds(input, aggregation.keys());
-            Batch history = states.readHistory(keys);
+            Batch history = readEntries(states, keys, aggregation.keys().size());
             int[] historyIds = assignEntryIds(keys, history, aggregation.keys().size());
             lastGroupsByKey = new int[keys.size()];
             lastTimesByKey = BatchChunks.repeatTime(Timestamps.BEGINNING, keys.size());
@@ -215,11 +178,11 @@ final class RunningGroups {
             return groups;
         }
 
-        private Column maskRepeatedValues(Batch input, int argument, LatestEntries entries) {
+        private Column maskRepeatedValues(Batch input, int argument, KeyedStore entries) {
             List<Integer> pairColumns = program.listPairColumns(argument);
             KeyTable pairs = new KeyTable(KeyTable.listTypes(program.input(), pairColumns), 0);
             int[] pairIds = pairs.assignIds(input, pairColumns);
-            Batch history = entries.readHistory(pairs);
+            Batch history = readEntries(entries, pairs, pairColumns.size());
             long[] firstTimes = BatchChunks.repeatTime(Timestamps.BEGINNING, pairs.size());
             int[] historyIds = assignEntryIds(pairs, history, pairColumns.size());
             for (int row = 0; row < historyIds.length; row++) {
@@ -250,9 +213,7 @@ final class RunningGroups {
 
         /** Returns each key once, with the time of its last row. */
         Batch buildKeys() {
-            Column[] columns = new Column[aggregation.keys().size()];
-            Arrays.setAll(columns, keys::buildColumn);
-            return new Batch(keys.size(), lastTimesByKey, columns);
+            return new Batch(keys.size(), lastTimesByKey, keys.buildBatch().columns());
         }
 
         void addRow(int row) {

@@ -18,7 +18,6 @@ import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.KeyTable;
-import org.australis.engine.state.LatestEntries;
 import org.australis.engine.state.PendingRows;
 import org.jspecify.annotations.Nullable;
 
@@ -31,37 +30,36 @@ public final class RunningTopNOperator implements Operator {
     private final RankOrder order;
     private final List<PhysicalType> keyTypes;
     private final PendingRows pendingRows = new PendingRows(PendingRows.RESULT_TIME);
-    private final LatestEntries entries;
+    private final KeyedStore entries;
 
-    /** An entry with an earlier time has expired. */
-    private long minTime = Timestamps.BEGINNING;
+public RunningTopNOperator(PlanNode.RunningTopN node, long queryStart, @Nullable StoreFiles files) {
+this(node, queryStart, new KeyedStore(new StoreLayout(StoreLayout.listTypes(node.input().schema()), node.keys(), -1, node.limit(), node.stateTtl()), StoreFiles.allowsFiles(node.stateTtl()) ? files : null));
+}
 
-    public RunningTopNOperator(PlanNode.RunningTopN node, long queryStart) {
-        this.node = node;
-        this.queryStart = queryStart;
-        order = new RankOrder(node.order());
-        keyTypes = KeyTable.listTypes(node.input().schema(), node.keys());
-        entries = new LatestEntries(keyTypes, node.keys());
-    }
+private RunningTopNOperator(PlanNode.RunningTopN node, long queryStart, KeyedStore entries) {
+this.node = node;
+this.queryStart = queryStart;
+this.entries = entries;
+order = new RankOrder(node.order());
+keyTypes = KeyTable.listTypes(node.input().schema(), node.keys());
+}
 
-    @Override
+@Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
         pendingRows.addRows(batch);
     }
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
-        minTime = Timestamps.subtract(boundary, node.stateTtl());
+        
         Batch input = pendingRows.removeBefore(boundary).slice(queryStart, Timestamps.END);
         if (!input.isEmpty()) {
             entries.append(new Step(input, output).rankRows());
-            if (entries.isCompactionDue(node.stateTtl() != Timestamps.END)) {
-                freeExpiredRows();
             }
-        }
-    }
+entries.expireBefore(Timestamps.subtract(boundary, node.stateTtl()));
+}
 
-    /** The first rows of one partition, as indexes of {@link Step#rows}. */
+/** The first rows of one partition, as indexes of {@link Step#rows}. */
     private static final class Partition {
         private final IntArrayList rows = new IntArrayList(1);
         private long updateTime = Timestamps.BEGINNING;
@@ -87,7 +85,7 @@ public final class RunningTopNOperator implements Operator {
             this.output = output;
             KeyTable keys = new KeyTable(keyTypes, 0);
             int[] inputIds = keys.assignIds(input, node.keys());
-            Batch history = entries.readHistory(keys);
+            Batch history = entries.readHistory(keys.buildBatch(), IntStream.range(0, keyTypes.size()).boxed().toList(), Timestamps.BEGINNING);
             rows = Batch.concatenate(List.of(history, input));
             firstInputRow = history.rowCount();
             partitionIds = inputIds;
@@ -95,8 +93,13 @@ public final class RunningTopNOperator implements Operator {
             Arrays.setAll(partitions, _ -> new Partition());
             int[] historyIds = history.isEmpty() ? new int[0] : keys.assignIds(history, node.keys());
             for (int row = 0; row < historyIds.length; row++) {
-                partitions[historyIds[row]].rows.add(row);
-                partitions[historyIds[row]].updateTime = history.times()[row];
+                Partition partition = partitions[historyIds[row]];
+if (history.times()[row] > partition.updateTime) {
+// A partition with fewer rows than the limit also has visible entries of earlier updates.
+partition.rows.clear();
+partition.updateTime = history.times()[row];
+}
+partition.rows.add(row);
             }
         }
 
@@ -190,40 +193,18 @@ public final class RunningTopNOperator implements Operator {
     }
 
     @Override
-    public Operator fork() {
-        RunningTopNOperator copy = new RunningTopNOperator(node, queryStart);
-        copy.entries.copyFrom(entries);
-        copy.minTime = minTime;
-        return copy;
-    }
+public Operator fork() { return new RunningTopNOperator(node, queryStart, entries.fork()); }
 
-    @Override
-    public void writeState(WireWriter writer) {
-        entries.writeState(writer);
-    }
+@Override
+public List<KeyedStore> listStores() { return List.of(entries); }
 
-    @Override
-    public void readState(WireReader reader) {
-        entries.readState(reader);
-    }
+/** No row is pending at a boundary, so the store is the whole state. */
+@Override
+public void writeState(WireWriter writer) {}
 
-    @Override
-    public long estimateStateBytes() {
-        return pendingRows.estimateBytes() + entries.estimateBytes();
-    }
+@Override
+public void readState(WireReader reader) {}
 
-    @Override
-    public long estimateResizeBytes(long rowCount) {
-        return entries.estimateResizeBytes(rowCount);
-    }
-
-    @Override
-    public long estimateExpiredBytes() {
-        return entries.estimateExpiredBytes(minTime);
-    }
-
-    @Override
-    public void freeExpiredRows() {
-        entries.compactLog(latest -> latest.slice(minTime, Timestamps.END));
-    }
+@Override
+public long estimateStateBytes() { return pendingRows.estimateBytes() + entries.estimateHeapBytes(); }
 }

@@ -23,8 +23,13 @@ class RandomSimulationTest {
                 .isEqualTo(Timestamps.END);
     }
 
-    @Test
-    void sameSeedGivesTheSameTrace() {
+    @ParameterizedTest(name = "seed {0}")
+@ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+void invariantsHoldForMaterializedViews(long seed) {
+assertThat(new RandomSimulation(seed, FaultKind.BASIC, false).enableViews().run().audit().getStableFrontier()).isEqualTo(Timestamps.END);
+}
+
+@Test void sameSeedGivesTheSameTrace() {
         assertThat(computeTraceHash(2)).isEqualTo(computeTraceHash(2)).isNotEqualTo(computeTraceHash(3));
     }
 
