@@ -155,11 +155,12 @@ public final class PipelineCompiler {
             case PlanNode.GroupAggregate aggregate ->
                 () -> new GroupAggregateOperator(aggregate, options.memoryQuotaBytes());
             case PlanNode.TopN topN -> () -> new TopNOperator(topN);
-case PlanNode.Over over -> () -> new OverOperator(over, options.storeFiles());
-case PlanNode.RunningOver over -> RunningAggregateOperator.compile(over, queryStart, options.storeFiles());
-case PlanNode.RunningAggregate aggregate -> RunningAggregateOperator.compile(aggregate, queryStart, options.storeFiles());
-case PlanNode.RunningTopN topN -> () -> new RunningTopNOperator(topN, queryStart, options.storeFiles());
-case PlanNode.StartFilter _ -> () -> new StartFilterOperator(queryStart);
+            case PlanNode.Over over -> () -> new OverOperator(over, options.storeFiles());
+            case PlanNode.RunningOver over -> RunningAggregateOperator.compile(over, queryStart, options.storeFiles());
+            case PlanNode.RunningAggregate aggregate ->
+                RunningAggregateOperator.compile(aggregate, queryStart, options.storeFiles());
+            case PlanNode.RunningTopN topN -> () -> new RunningTopNOperator(topN, queryStart, options.storeFiles());
+            case PlanNode.StartFilter _ -> () -> new StartFilterOperator(queryStart);
             case PlanNode.IntervalJoin join ->
                 join.limit() == null ? IntervalJoinOperator.compile(join) : LookupJoinOperator.compile(join);
             case PlanNode.TemporalJoin join -> LookupJoinOperator.compile(join);

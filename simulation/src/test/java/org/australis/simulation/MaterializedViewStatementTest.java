@@ -1,7 +1,19 @@
 package org.australis.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.AdminMethods.StatementResult;
+import org.australis.sql.statement.StatementParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class MaterializedViewStatementTest {
-    private static final String VIEW = "MATERIALIZED VIEW totals WITH (emit_interval = '2s', start = 'earliest') AS SELECT stream_id, SUM(amount) AS total FROM readings GROUP BY stream_id";
+    private static final String VIEW =
+            "MATERIALIZED VIEW totals WITH (emit_interval = '2s', start = 'earliest') AS SELECT stream_id, SUM(amount) AS total FROM readings GROUP BY stream_id";
 
     private final ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
 
@@ -9,7 +21,13 @@ class MaterializedViewStatementTest {
     void viewContinuesItsTotalsAfterAllNodesRestart() {
         assertThat(executeSql("CREATE " + VIEW).message()).startsWith("created materialized view totals");
         RecordReader reader = script.subscribe("totals", Timestamps.BEGINNING);
-        script.commitSegment(1, 0, 4, new ScriptedCluster.Reading(0, 1), new ScriptedCluster.Reading(1, 2), new ScriptedCluster.Reading(3, 4));
+        script.commitSegment(
+                1,
+                0,
+                4,
+                new ScriptedCluster.Reading(0, 1),
+                new ScriptedCluster.Reading(1, 2),
+                new ScriptedCluster.Reading(3, 4));
         script.waitUntilStable(reader, 4);
         script.world.runFor(15 * Timestamps.SECOND);
 
@@ -18,14 +36,23 @@ class MaterializedViewStatementTest {
         script.waitUntilStable(reader, 6);
 
         assertThat(reader.formatStableValues()).containsExactly("[1, 3.0]", "[1, 7.0]", "[1, 15.0]");
-        assertThat(script.cluster.await(script.cluster.getAdmin().describeQuery("totals")).keyColumns()).containsExactly(0);
+        assertThat(script.cluster
+                        .await(script.cluster.getAdmin().describeQuery("totals"))
+                        .keyColumns())
+                .containsExactly(0);
     }
 
     @Test
     void viewWithoutKeysHasOneRow() {
         executeSql("CREATE MATERIALIZED VIEW total WITH (start = 'earliest') AS SELECT COUNT(*) FROM readings");
         RecordReader reader = script.subscribe("total", Timestamps.BEGINNING);
-        script.commitSegment(1, 0, 2, new ScriptedCluster.Reading(0, 1), new ScriptedCluster.Reading(1, 2), new ScriptedCluster.Reading(1, 2));
+        script.commitSegment(
+                1,
+                0,
+                2,
+                new ScriptedCluster.Reading(0, 1),
+                new ScriptedCluster.Reading(1, 2),
+                new ScriptedCluster.Reading(1, 2));
         script.waitUntilStable(reader, 2);
 
         assertThat(reader.formatStableValues()).containsExactly("[1]", "[3]");
@@ -35,11 +62,15 @@ class MaterializedViewStatementTest {
     void onlyAnUnchangedDefinitionReplacesAView() {
         executeSql("CREATE " + VIEW);
 
-        assertThat(executeSql("SHOW CREATE MATERIALIZED VIEW totals").rows()).containsExactly(List.of("CREATE " + VIEW));
+        assertThat(executeSql("SHOW CREATE MATERIALIZED VIEW totals").rows())
+                .containsExactly(List.of("CREATE " + VIEW));
         assertThat(executeSql("CREATE OR REPLACE " + VIEW).message()).endsWith("is unchanged");
         for (String change : List.of(
-                VIEW.replace("SUM", "MAX"), VIEW.replace("2s", "3s"), "QUERY totals WITH (key = 'stream_id') AS SELECT stream_id, amount AS total FROM readings")) {
-            assertThatThrownBy(() -> executeSql("CREATE OR REPLACE " + change)).hasMessageContaining("a materialized view can neither be changed");
+                VIEW.replace("SUM", "MAX"),
+                VIEW.replace("2s", "3s"),
+                "QUERY totals WITH (key = 'stream_id') AS SELECT stream_id, amount AS total FROM readings")) {
+            assertThatThrownBy(() -> executeSql("CREATE OR REPLACE " + change))
+                    .hasMessageContaining("a materialized view can neither be changed");
         }
         assertThat(executeSql("DROP MATERIALIZED VIEW totals PURGE").message()).endsWith("purged its record");
     }
@@ -52,7 +83,9 @@ class MaterializedViewStatementTest {
             QUERY v WITH (emit_interval = '1s') ==> applies only to a MATERIALIZED VIEW
             """)
     void refusesAnOptionThatCannotApply(String heading, String expectedMessage) {
-        assertThatThrownBy(() -> StatementParser.parseScript("CREATE " + heading + " AS SELECT DISTINCT stream_id FROM readings")).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> StatementParser.parseScript(
+                        "CREATE " + heading + " AS SELECT DISTINCT stream_id FROM readings"))
+                .hasMessageContaining(expectedMessage);
     }
 
     private StatementResult executeSql(String statement) {

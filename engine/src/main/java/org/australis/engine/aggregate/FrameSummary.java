@@ -81,7 +81,19 @@ record FrameSummary(Batch keptRows, List<Batch> totals) {
 
     private static boolean isTotal(AggregateCall call) {
         return switch (call.kind()) {
-            case MIN, MAX, ARG_MIN, ARG_MAX, ARRAY_AGG -> false;
+            case MIN,
+                    MAX,
+                    ARG_MIN,
+                    ARG_MAX,
+                    ARRAY_AGG,
+                    PERCENTILE_CONT,
+                    PERCENTILE_DISC,
+                    COVAR_POP,
+                    COVAR_SAMP,
+                    CORR,
+                    REGR_SLOPE,
+                    REGR_INTERCEPT,
+                    REGR_R2 -> false;
             case COUNT, SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> !call.distinct() || call.argument() < 0;
         };
     }
@@ -89,7 +101,15 @@ record FrameSummary(Batch keptRows, List<Batch> totals) {
     private static void selectDecidingRows(AggregateCall call, Batch rows, BitSet keptRows) {
         Column values = rows.getColumn(call.argument());
         switch (call.kind()) {
-            case ARRAY_AGG -> keptRows.set(0, rows.rowCount());
+            case ARRAY_AGG,
+                    PERCENTILE_CONT,
+                    PERCENTILE_DISC,
+                    COVAR_POP,
+                    COVAR_SAMP,
+                    CORR,
+                    REGR_SLOPE,
+                    REGR_INTERCEPT,
+                    REGR_R2 -> keptRows.set(0, rows.rowCount());
             case MIN, MAX -> {
                 int direction = call.kind() == AggregateCall.Kind.MAX ? -1 : 1;
                 selectFirstRow(

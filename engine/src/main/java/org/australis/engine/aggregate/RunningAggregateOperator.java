@@ -16,6 +16,8 @@ import org.australis.engine.plan.PlanNode;
 import org.australis.engine.rank.RankOrder;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.PendingRows;
+import org.australis.engine.store.KeyedStore;
+import org.australis.engine.store.StoreFiles;
 import org.jspecify.annotations.Nullable;
 
 /** Executes {@link PlanNode.RunningAggregate} and {@link PlanNode.RunningOver}, which differ only in the rows that they emit. */
@@ -42,7 +44,8 @@ public final class RunningAggregateOperator implements Operator {
         this.groups = groups;
     }
 
-    public static Supplier<Operator> compile(PlanNode.RunningAggregate node, long queryStart, @Nullable StoreFiles files) {
+    public static Supplier<Operator> compile(
+            PlanNode.RunningAggregate node, long queryStart, @Nullable StoreFiles files) {
         Program program = new Program(
                 RunningGroups.Program.create(node.input().schema(), node.keys(), node.calls(), node.stateTtl()),
                 listResultTypes(node.calls()),
@@ -77,12 +80,16 @@ public final class RunningAggregateOperator implements Operator {
                 : Timestamps.subtract(boundary, over.time().maxOffset());
         Batch rows = pendingRows.removeBefore(timeLimit).slice(program.queryStart(), Timestamps.END);
         if (!rows.isEmpty()) {
-if (over == null) { emitUpdates(rows, output); } else { emitExtendedRows(over, rows, output); }
-}
-groups.expireEntries(timeLimit);
-}
+            if (over == null) {
+                emitUpdates(rows, output);
+            } else {
+                emitExtendedRows(over, rows, output);
+            }
+        }
+        groups.expireEntries(timeLimit);
+    }
 
-/** Emits one row for each key and time, at the last input row that has them. */
+    /** Emits one row for each key and time, at the last input row that has them. */
     private void emitUpdates(Batch rows, Consumer<Batch> output) {
         RunningGroups.Step step = groups.beginStep(rows);
         Batch keys = step.buildKeys();
@@ -147,7 +154,7 @@ groups.expireEntries(timeLimit);
     public Operator fork() {
         RunningAggregateOperator copy = new RunningAggregateOperator(program, groups.fork());
         copy.pendingRows.copyFrom(pendingRows);
-        
+
         copy.errorCount = errorCount;
         return copy;
     }
@@ -156,14 +163,12 @@ groups.expireEntries(timeLimit);
     public void writeState(WireWriter writer) {
         writer.writeVarLong(errorCount);
         pendingRows.writeState(writer);
-        
     }
 
     @Override
     public void readState(WireReader reader) {
         errorCount = reader.readVarLong();
         pendingRows.readState(reader);
-        
     }
 
     @Override
@@ -172,9 +177,11 @@ groups.expireEntries(timeLimit);
     }
 
     @Override
-    public List<KeyedStore> listStores() { return groups.listStores(); }
+    public List<KeyedStore> listStores() {
+        return groups.listStores();
+    }
 
-@Override
+    @Override
     public long getErrorCount() {
         return errorCount;
     }

@@ -11,11 +11,15 @@ import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
-import org.australis.core.wire.WireReader;
-import org.australis.core.wire.WireWriter;
 import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.plan.PartialAggregateLayout;
+import org.australis.engine.plan.PlanNode;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.KeyTable;
+import org.australis.engine.store.KeyedStore;
+import org.australis.engine.store.StoreFiles;
+import org.australis.engine.store.StoreLayout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The aggregates of each key over all of its rows so far. A {@link Step} reads the entries of its own keys, and appends the new ones.
@@ -28,7 +32,7 @@ import org.australis.engine.state.KeyTable;
 final class RunningGroups {
     private final Program program;
     private final KeyedStore states;
-private final List<KeyedStore> distinctValues;
+    private final List<KeyedStore> distinctValues;
 
     /**
      * What the instances of one operator share.
@@ -64,53 +68,65 @@ private final List<KeyedStore> distinctValues;
     }
 
     RunningGroups(Program program, @Nullable StoreFiles files) {
-this.program = program;
-Aggregation aggregation = program.aggregation();
-Schema stateSchema = program.input().select(aggregation.keys()).append(List.of(PlanNode.RESULT_TIME_FIELD)).append(PartialAggregateLayout.listStateFields(aggregation.calls()));
-states = createStore(stateSchema, aggregation.keys().size(), program.stateTtl(), files);
-distinctValues = program.distinctArguments().stream()
-.map(argument -> program.input().select(program.listPairColumns(argument)))
-.map(pairSchema -> createStore(pairSchema, pairSchema.size(), Timestamps.END, files))
-.toList();
-}
+        this.program = program;
+        Aggregation aggregation = program.aggregation();
+        Schema stateSchema = program.input()
+                .select(aggregation.keys())
+                .append(List.of(PlanNode.RESULT_TIME_FIELD))
+                .append(PartialAggregateLayout.listStateFields(aggregation.calls()));
+        states = createStore(stateSchema, aggregation.keys().size(), program.stateTtl(), files);
+        distinctValues = program.distinctArguments().stream()
+                .map(argument -> program.input().select(program.listPairColumns(argument)))
+                .map(pairSchema -> createStore(pairSchema, pairSchema.size(), Timestamps.END, files))
+                .toList();
+    }
 
-private RunningGroups(RunningGroups source) {
-program = source.program;
-states = source.states.fork();
-distinctValues = source.distinctValues.stream().map(KeyedStore::fork).toList();
-}
+    private RunningGroups(RunningGroups source) {
+        program = source.program;
+        states = source.states.fork();
+        distinctValues = source.distinctValues.stream().map(KeyedStore::fork).toList();
+    }
 
-RunningGroups fork() { return new RunningGroups(this); }
+    RunningGroups fork() {
+        return new RunningGroups(this);
+    }
 
-/** Begins a step over a non-empty batch whose times are ascending, and later than those of all earlier steps. */
+    /** Begins a step over a non-empty batch whose times are ascending, and later than those of all earlier steps. */
     Step beginStep(Batch rows) {
         return new Step(rows);
     }
 
     /** Call it at each boundary. No later row has a time below {@code timeLimit}. */
-void expireEntries(long timeLimit) {
-states.expireBefore(Timestamps.subtract(timeLimit, program.stateTtl()));
-distinctValues.forEach(store -> store.expireBefore(Timestamps.BEGINNING));
-}
+    void expireEntries(long timeLimit) {
+        states.expireBefore(Timestamps.subtract(timeLimit, program.stateTtl()));
+        distinctValues.forEach(store -> store.expireBefore(Timestamps.BEGINNING));
+    }
 
-List<KeyedStore> listStores() { return Stream.concat(Stream.of(states), distinctValues.stream()).toList(); }
+    List<KeyedStore> listStores() {
+        return Stream.concat(Stream.of(states), distinctValues.stream()).toList();
+    }
 
-long estimateBytes() {
-long total = states.estimateHeapBytes();
-for (KeyedStore store : distinctValues) { total += store.estimateHeapBytes(); }
-return total;
-}
+    long estimateBytes() {
+        long total = states.estimateHeapBytes();
+        for (KeyedStore store : distinctValues) {
+            total += store.estimateHeapBytes();
+        }
+        return total;
+    }
 
-private static KeyedStore createStore(Schema schema, int keyColumnCount, long retention, @Nullable StoreFiles files) {
-return new KeyedStore(new StoreLayout(StoreLayout.listTypes(schema), listLeadingColumns(keyColumnCount), -1, 1, retention), StoreFiles.allowsFiles(retention) ? files : null);
-}
+    private static KeyedStore createStore(
+            Schema schema, int keyColumnCount, long retention, @Nullable StoreFiles files) {
+        return new KeyedStore(
+                new StoreLayout(StoreLayout.listTypes(schema), listLeadingColumns(keyColumnCount), -1, 1, retention),
+                StoreFiles.allowsFiles(retention) ? files : null);
+    }
 
-/** Reads the entry of each of {@code keys}. A hot key is in many rows, so this is cheaper than a read of the rows. */
-private static Batch readEntries(KeyedStore store, KeyTable keys, int keyColumnCount) {
-return store.readHistory(keys.buildBatch(), listLeadingColumns(keyColumnCount), Timestamps.BEGINNING);
-}
+    /** Reads the entry of each of {@code keys}. A hot key is in many rows, so this is cheaper than a read of the rows. */
+    private static Batch readEntries(KeyedStore store, KeyTable keys, int keyColumnCount) {
+        return store.readHistory(keys.buildBatch(), listLeadingColumns(keyColumnCount), Timestamps.BEGINNING);
+    }
 
-private static List<Integer> listLeadingColumns(int count) {
+    private static List<Integer> listLeadingColumns(int count) {
         return IntStream.range(0, count).boxed().toList();
     }
 

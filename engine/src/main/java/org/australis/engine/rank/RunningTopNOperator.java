@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.RowOrder;
@@ -19,6 +20,9 @@ import org.australis.engine.plan.PlanNode;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.KeyTable;
 import org.australis.engine.state.PendingRows;
+import org.australis.engine.store.KeyedStore;
+import org.australis.engine.store.StoreFiles;
+import org.australis.engine.store.StoreLayout;
 import org.jspecify.annotations.Nullable;
 
 /** Executes {@link PlanNode.RunningTopN}. The entries of a partition are its first rows, in their order, with the time of its last update. */
@@ -32,34 +36,44 @@ public final class RunningTopNOperator implements Operator {
     private final PendingRows pendingRows = new PendingRows(PendingRows.RESULT_TIME);
     private final KeyedStore entries;
 
-public RunningTopNOperator(PlanNode.RunningTopN node, long queryStart, @Nullable StoreFiles files) {
-this(node, queryStart, new KeyedStore(new StoreLayout(StoreLayout.listTypes(node.input().schema()), node.keys(), -1, node.limit(), node.stateTtl()), StoreFiles.allowsFiles(node.stateTtl()) ? files : null));
-}
+    public RunningTopNOperator(PlanNode.RunningTopN node, long queryStart, @Nullable StoreFiles files) {
+        this(
+                node,
+                queryStart,
+                new KeyedStore(
+                        new StoreLayout(
+                                StoreLayout.listTypes(node.input().schema()),
+                                node.keys(),
+                                -1,
+                                node.limit(),
+                                node.stateTtl()),
+                        StoreFiles.allowsFiles(node.stateTtl()) ? files : null));
+    }
 
-private RunningTopNOperator(PlanNode.RunningTopN node, long queryStart, KeyedStore entries) {
-this.node = node;
-this.queryStart = queryStart;
-this.entries = entries;
-order = new RankOrder(node.order());
-keyTypes = KeyTable.listTypes(node.input().schema(), node.keys());
-}
+    private RunningTopNOperator(PlanNode.RunningTopN node, long queryStart, KeyedStore entries) {
+        this.node = node;
+        this.queryStart = queryStart;
+        this.entries = entries;
+        order = new RankOrder(node.order());
+        keyTypes = KeyTable.listTypes(node.input().schema(), node.keys());
+    }
 
-@Override
+    @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
         pendingRows.addRows(batch);
     }
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
-        
+
         Batch input = pendingRows.removeBefore(boundary).slice(queryStart, Timestamps.END);
         if (!input.isEmpty()) {
             entries.append(new Step(input, output).rankRows());
-            }
-entries.expireBefore(Timestamps.subtract(boundary, node.stateTtl()));
-}
+        }
+        entries.expireBefore(Timestamps.subtract(boundary, node.stateTtl()));
+    }
 
-/** The first rows of one partition, as indexes of {@link Step#rows}. */
+    /** The first rows of one partition, as indexes of {@link Step#rows}. */
     private static final class Partition {
         private final IntArrayList rows = new IntArrayList(1);
         private long updateTime = Timestamps.BEGINNING;
@@ -85,7 +99,10 @@ entries.expireBefore(Timestamps.subtract(boundary, node.stateTtl()));
             this.output = output;
             KeyTable keys = new KeyTable(keyTypes, 0);
             int[] inputIds = keys.assignIds(input, node.keys());
-            Batch history = entries.readHistory(keys.buildBatch(), IntStream.range(0, keyTypes.size()).boxed().toList(), Timestamps.BEGINNING);
+            Batch history = entries.readHistory(
+                    keys.buildBatch(),
+                    IntStream.range(0, keyTypes.size()).boxed().toList(),
+                    Timestamps.BEGINNING);
             rows = Batch.concatenate(List.of(history, input));
             firstInputRow = history.rowCount();
             partitionIds = inputIds;
@@ -94,12 +111,12 @@ entries.expireBefore(Timestamps.subtract(boundary, node.stateTtl()));
             int[] historyIds = history.isEmpty() ? new int[0] : keys.assignIds(history, node.keys());
             for (int row = 0; row < historyIds.length; row++) {
                 Partition partition = partitions[historyIds[row]];
-if (history.times()[row] > partition.updateTime) {
-// A partition with fewer rows than the limit also has visible entries of earlier updates.
-partition.rows.clear();
-partition.updateTime = history.times()[row];
-}
-partition.rows.add(row);
+                if (history.times()[row] > partition.updateTime) {
+                    // A partition with fewer rows than the limit also has visible entries of earlier updates.
+                    partition.rows.clear();
+                    partition.updateTime = history.times()[row];
+                }
+                partition.rows.add(row);
             }
         }
 
@@ -193,18 +210,24 @@ partition.rows.add(row);
     }
 
     @Override
-public Operator fork() { return new RunningTopNOperator(node, queryStart, entries.fork()); }
+    public Operator fork() {
+        return new RunningTopNOperator(node, queryStart, entries.fork());
+    }
 
-@Override
-public List<KeyedStore> listStores() { return List.of(entries); }
+    @Override
+    public List<KeyedStore> listStores() {
+        return List.of(entries);
+    }
 
-/** No row is pending at a boundary, so the store is the whole state. */
-@Override
-public void writeState(WireWriter writer) {}
+    /** No row is pending at a boundary, so the store is the whole state. */
+    @Override
+    public void writeState(WireWriter writer) {}
 
-@Override
-public void readState(WireReader reader) {}
+    @Override
+    public void readState(WireReader reader) {}
 
-@Override
-public long estimateStateBytes() { return pendingRows.estimateBytes() + entries.estimateHeapBytes(); }
+    @Override
+    public long estimateStateBytes() {
+        return pendingRows.estimateBytes() + entries.estimateHeapBytes();
+    }
 }

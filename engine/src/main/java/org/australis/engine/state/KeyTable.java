@@ -121,13 +121,13 @@ public final class KeyTable {
     }
 
     /** Returns all keys, indexed by id, with the time 0. */
-public Batch buildBatch() {
-Column[] columns = new Column[codecs.length];
-Arrays.setAll(columns, this::buildColumn);
-return new Batch(keys.size, new long[keys.size], columns);
-}
+    public Batch buildBatch() {
+        Column[] columns = new Column[codecs.length];
+        Arrays.setAll(columns, this::buildColumn);
+        return new Batch(keys.size, new long[keys.size], columns);
+    }
 
-/** As {@link #buildColumn}, but it copies no text. */
+    /** As {@link #buildColumn}, but it copies no text. */
     public ColumnView createColumnView(int keyIndex) {
         return codecs[keyIndex].createView(keys.words, keys.width, keys.size);
     }

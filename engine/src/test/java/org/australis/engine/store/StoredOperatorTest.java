@@ -29,6 +29,7 @@ import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.OrderedCall;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.RowFrame;
+import org.australis.engine.plan.SortKey;
 import org.australis.engine.plan.TimeColumn;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -89,19 +90,39 @@ class StoredOperatorTest {
     }
 
     @ParameterizedTest
-@MethodSource("listSeeds")
-void runningStatesEqualThoseOnTheHeap(int seed) {
-long stateTtl = seed % 4 == 0 ? 100 * TICK : Timestamps.END;
-List<Integer> keys = selectManyKeys(seed);
-List<AggregateCall> calls = ReferenceAggregates.drawCalls(seed).stream().filter(call -> !call.kind().retainsAllValues()).toList();
-verifyPlan(switch (seed % 3) {
-case 0 -> new PlanNode.RunningAggregate(RandomRows.INPUT, keys, calls, stateTtl);
-case 1 -> new PlanNode.RunningTopN(RandomRows.INPUT, keys, List.of(new SortKey(RandomRows.MEASUREMENT, true, false)), stateTtl == Timestamps.END ? 5 : 1, stateTtl);
-default -> new PlanNode.RunningOver(RandomRows.INPUT, TIME, keys, List.of(new SortKey(RandomRows.TIME, false, false)), new RowFrame(-RowFrame.UNBOUNDED, 0, false), calls, stateTtl);
-}, seed, 3);
-}
+    @MethodSource("listSeeds")
+    void runningStatesEqualThoseOnTheHeap(int seed) {
+        long stateTtl = seed % 4 == 0 ? 100 * TICK : Timestamps.END;
+        List<Integer> keys = selectManyKeys(seed);
+        List<AggregateCall> calls = ReferenceAggregates.drawCalls(seed).stream()
+                .filter(call -> !call.kind().retainsAllValues())
+                .toList();
+        verifyPlan(
+                switch (seed % 3) {
+                    case 0 -> new PlanNode.RunningAggregate(RandomRows.INPUT, keys, calls, stateTtl);
+                    case 1 ->
+                        new PlanNode.RunningTopN(
+                                RandomRows.INPUT,
+                                keys,
+                                List.of(new SortKey(RandomRows.MEASUREMENT, true, false)),
+                                stateTtl == Timestamps.END ? 5 : 1,
+                                stateTtl);
+                    default ->
+                        new PlanNode.RunningOver(
+                                RandomRows.INPUT,
+                                TIME,
+                                keys,
+                                List.of(new SortKey(RandomRows.TIME, false, false)),
+                                new RowFrame(-RowFrame.UNBOUNDED, 0, false),
+                                calls,
+                                stateTtl);
+                },
+                seed,
+                3);
+    }
 
-@Test void stepOfAHotKeyReadsASmallPartOfItsFrame() {
+    @Test
+    void stepOfAHotKeyReadsASmallPartOfItsFrame() {
         AggregateCall count = new AggregateCall(
                 AggregateCall.Kind.COUNT, -1, DataType.BIGINT, false, new Field("n", DataType.BIGINT));
         AggregateCall first = new AggregateCall(

@@ -1,6 +1,5 @@
 package org.australis.server.select;
 
-import com.tngtech.archunit.library.dependencies.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -7,6 +7,7 @@ import org.australis.core.time.Timestamps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomSimulationTest {
     static LongStream listSeeds() {
@@ -24,12 +25,18 @@ class RandomSimulationTest {
     }
 
     @ParameterizedTest(name = "seed {0}")
-@ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-void invariantsHoldForMaterializedViews(long seed) {
-assertThat(new RandomSimulation(seed, FaultKind.BASIC, false).enableViews().run().audit().getStableFrontier()).isEqualTo(Timestamps.END);
-}
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void invariantsHoldForMaterializedViews(long seed) {
+        assertThat(new RandomSimulation(seed, FaultKind.BASIC, false)
+                        .enableViews()
+                        .run()
+                        .audit()
+                        .getStableFrontier())
+                .isEqualTo(Timestamps.END);
+    }
 
-@Test void sameSeedGivesTheSameTrace() {
+    @Test
+    void sameSeedGivesTheSameTrace() {
         assertThat(computeTraceHash(2)).isEqualTo(computeTraceHash(2)).isNotEqualTo(computeTraceHash(3));
     }
 
