@@ -24,6 +24,11 @@
       <version>1.8</version>
     </dependency>
     <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-java</artifactId>
+      <version>3.25.8</version>
+    </dependency>
+    <dependency>
       <groupId>org.australis</groupId>
       <artifactId>australis-testkit</artifactId>
       <version>${project.version}</version>

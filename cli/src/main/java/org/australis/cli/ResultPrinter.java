@@ -55,7 +55,7 @@ final class ResultPrinter {
             json.writeStartObject();
             json.writeArrayFieldStart("results");
         }
-        ScriptPart.runParts(ScriptPart.splitScript(sql), part -> {
+        ScriptPart.runParts(ScriptPart.splitScript(ModelFiles.embedFiles(sql)), part -> {
             try {
                 if (part.isSelect()) {
                     try (SelectResult result = client.select(part.formatScript())) {

@@ -100,7 +100,7 @@ final class RunCommand implements Callable<Integer> {
         for (Path file : scriptFiles) {
             String text = SqlCommand.readScript(file);
             try {
-                script.addScript(text);
+                script.addScript(ModelFiles.embedFiles(text));
             } catch (AustralisException exception) {
                 throw new AustralisException(exception.code(), file + ", " + exception.getMessage(), exception);
             }

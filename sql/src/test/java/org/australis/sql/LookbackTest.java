@@ -15,6 +15,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.sql.statement.PlannerOptions;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -32,6 +33,15 @@ class LookbackTest {
             SELECT * FROM TABLE(CLUSTER(TABLE a PARTITION BY k, DESCRIPTOR(ts), INTERVAL '300' MILLISECOND,
                                         DESCRIPTOR(x), 3, INTERVAL '1' SECOND))
             """;
+
+    /** The grammar has no form that needs an option. */
+    private static final Map<String, PlannerOptions> RUNNING_SELECTS = Map.of(
+            "SELECT k, COUNT(DISTINCT tag), SUM(x) FROM a GROUP BY k",
+                    new PlannerOptions(Placement.FUSED, 1, Timestamps.SECOND, Timestamps.SECOND),
+            "SELECT k, x, ROW_NUMBER() OVER (PARTITION BY k ORDER BY x) AS n FROM a QUALIFY n < 4",
+                    new PlannerOptions(Placement.FUSED, 1, null, 0L),
+            "SELECT a.ts, SUM(c.x) OVER (PARTITION BY a.k ORDER BY a.ts) FROM a JOIN c ON a.k = c.k",
+                    new PlannerOptions(Placement.FUSED, 1, Timestamps.SECOND, null));
 
     private final QueryGrammar grammar = new QueryGrammar();
     private final Set<Class<?>> operatorClasses = new HashSet<>();
@@ -52,6 +62,9 @@ class LookbackTest {
         }
         for (int seed = FIRST_SEED; seed < FIRST_SEED + CLUSTER_SEED_COUNT; seed++) {
             verifyQuery(CLUSTER_SELECT, seed, LongUnaryOperator.identity());
+            for (String select : RUNNING_SELECTS.keySet()) {
+                verifyQuery(select, seed, LongUnaryOperator.identity());
+            }
         }
         System.out.printf(
                 "%d random queries and the listed ones: %d failed, %d skipped, %d cuts with rows, %d divided steps%n",
@@ -80,7 +93,9 @@ class LookbackTest {
         int parallelism = random.nextInt(1, 4);
         long queryStart = random.nextBoolean() ? Timestamps.BEGINNING : shape.drawTime(random, 1);
         try {
-            QueryPlan plan = TestTables.planQuery(select, placement, parallelism);
+            PlannerOptions base = RUNNING_SELECTS.getOrDefault(select, PlannerOptions.DEFAULT);
+            QueryPlan plan = TestTables.planQuery(
+                    select, new PlannerOptions(placement, parallelism, base.stateTtl(), base.emitInterval()));
             RestartVerifier verifier =
                     new RestartVerifier(plan, rowsByTable, shape, queryStart, random, lookbackMapper);
             verifier.verifyPlan();

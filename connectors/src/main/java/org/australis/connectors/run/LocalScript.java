@@ -70,6 +70,12 @@ public final class LocalScript {
                     throw drop.position().createError("there is no query '" + drop.name() + "'");
                 }
             }
+            case Statement.CreateRoutine routine -> catalog.addRoutine(routine);
+            case Statement.DropRoutine drop -> {
+                if (!drop.ifExists() || catalog.findRoutine(drop.name()) != null) {
+                    throw drop.position().createError("run cannot drop '" + drop.name() + "'; remove the statement");
+                }
+            }
             case Statement.DropTable drop -> requireNothingToDrop(drop, drop.name(), drop.ifExists());
             case Statement.DropView drop -> requireNothingToDrop(drop, drop.name(), drop.ifExists());
             case Statement.AlterStream _,

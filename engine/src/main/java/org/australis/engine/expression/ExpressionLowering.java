@@ -28,6 +28,7 @@ import org.australis.engine.expression.function.TimestampField;
 import org.australis.engine.expression.function.TimestampFormat;
 import org.australis.engine.expression.function.Transcendentals;
 import org.australis.engine.expression.function.WideArithmetic;
+import org.australis.engine.model.Model;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +135,7 @@ final class ExpressionLowering {
                                 library.callMethod(JsonValues.class, "extractScalar"),
                                 new Term.Null(Text.class)),
                         Text.class);
+            case ML_PREDICT -> lowerPrediction(operands);
             case CONCAT -> reduceOperands(TextFunctions.class, "concatenate", operands, DataType.VARCHAR);
             case UPPER -> library.callMethod(TextFunctions.class, "convertToUpperCase");
             case LOWER -> library.callMethod(TextFunctions.class, "convertToLowerCase");
@@ -191,6 +193,17 @@ final class ExpressionLowering {
             arguments.add(coerce(operands.get(index), isCondition ? DataType.BOOLEAN : type));
         }
         return new Term.Control(Term.Control.Kind.CASE, arguments, Terms.getJavaType(type));
+    }
+
+    private static Term lowerPrediction(List<Operand> operands) {
+        Model model = Model.compileFile(Model.decodeFile(
+                ((Term.Constant) operands.get(1).term()).value().toString()));
+        List<Term> values = coerceAll(operands.subList(3, operands.size()), DataType.DOUBLE);
+        Term features = createCall(Model.class, "createFeatures", values.getFirst());
+        for (Term value : values.subList(1, values.size())) {
+            features = createCall(Model.class, "appendFeature", features, value);
+        }
+        return createCall(Model.class, "predictValue", model, operands.get(2).term(), features);
     }
 
     private static Term lowerLike(List<Operand> operands) {

@@ -171,5 +171,7 @@ public enum ScalarFunction {
     /** A TIMESTAMP and a divisor of 12. It rounds down to the start of a month whose zero-based index is a multiple of that. */
     FLOOR_TO_MONTHS,
     /** JSON text and a JSON Pointer. The result is NULL unless that selects a string, a number or a boolean. */
-    JSON_VALUE
+    JSON_VALUE,
+    /** The literals of a model's name, its encoded file and the index of an output value, and then the features as DOUBLEs. */
+    ML_PREDICT
 }

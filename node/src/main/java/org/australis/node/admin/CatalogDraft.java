@@ -11,11 +11,13 @@ import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReleasedNameEntry;
+import org.australis.catalog.metadata.RoutineEntry;
 import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.VersionState;
 import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.sql.QueryPlanner;
@@ -160,6 +162,11 @@ final class CatalogDraft implements SqlCatalog {
     public @Nullable String findViewText(String name) {
         ViewEntry view = state.find(ViewEntry.KIND, name);
         return view == null ? null : view.sql();
+    }
+
+    @Override
+    public @Nullable RoutineDefinition findRoutine(String name) {
+        return RoutineEntry.findDefinition(state, name);
     }
 
     private void applyChange(CatalogKind<?> kind, String name, Transaction change) {

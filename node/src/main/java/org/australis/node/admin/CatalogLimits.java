@@ -4,6 +4,7 @@ import java.util.Map;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogState;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.RoutineEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
@@ -19,9 +20,13 @@ final class CatalogLimits {
 
     private static final Map<CatalogKind<?>, CountLimit> COUNT_LIMITS = Map.of(
             QueryEntry.KIND,
-                    new CountLimit(5_000, "queries, including replaced versions and those dropped without PURGE"),
-            TableEntry.KIND, new CountLimit(2_000, "tables"),
-            ViewEntry.KIND, new CountLimit(2_000, "views"));
+            new CountLimit(5_000, "queries, including replaced versions and those dropped without PURGE"),
+            TableEntry.KIND,
+            new CountLimit(2_000, "tables"),
+            RoutineEntry.KIND,
+            new CountLimit(2_000, "functions and models"),
+            ViewEntry.KIND,
+            new CountLimit(2_000, "views"));
 
     private CatalogLimits() {}
 

@@ -41,7 +41,11 @@ final class SchemaEditor {
             new ViewEditor(draft).putView(view);
             return "created view " + view.name();
         }
+        if (statement instanceof Statement.CreateRoutine routine) {
+            return new RoutineEditor(draft).createRoutine(routine);
+        }
         return statement.position().locateErrors(() -> switch (statement) {
+            case Statement.DropRoutine drop -> new RoutineEditor(draft).dropRoutine(drop);
             case Statement.CreateTable table -> createTable(table.definition());
             case Statement.ResumeQuery resume -> resumeQuery(resume.name());
             case Statement.AlterTable change -> alterTable(change);

@@ -11,6 +11,7 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.ReleasedNameEntry;
+import org.australis.catalog.metadata.RoutineEntry;
 import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TableIdentityEntry;
@@ -88,6 +89,7 @@ final class ScriptGuard {
     static boolean changesExistingEntry(Statement statement) {
         return switch (statement) {
             case Statement.CreateQuery query -> query.orReplace();
+            case Statement.CreateRoutine routine -> routine.onExisting() == Statement.OnExisting.REPLACE;
             case Statement.CreateTable _ -> false;
             case Statement.CreateView view -> view.onExisting() == Statement.OnExisting.REPLACE;
             default -> findTarget(statement) != null;
@@ -271,6 +273,9 @@ final class ScriptGuard {
             case Statement.AlterTable alter -> new Target(TableEntry.KIND, alter.table());
             case Statement.DropTable drop -> new Target(TableEntry.KIND, drop.name());
             case Statement.CreateView create -> new Target(ViewEntry.KIND, create.name());
+            case Statement.CreateRoutine create ->
+                new Target(RoutineEntry.KIND, create.definition().name());
+            case Statement.DropRoutine drop -> new Target(RoutineEntry.KIND, drop.name());
             case Statement.DropView drop -> new Target(ViewEntry.KIND, drop.name());
             default -> null;
         };

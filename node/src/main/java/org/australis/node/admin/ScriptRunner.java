@@ -258,6 +258,8 @@ final class ScriptRunner {
                 || statement instanceof Statement.CreateQuery
                 || statement instanceof Statement.AlterTable
                 || statement instanceof Statement.DropTable
+                || statement instanceof Statement.CreateRoutine
+                || statement instanceof Statement.DropRoutine
                 || statement instanceof Statement.DropView
                 || statement instanceof Statement.ResumeQuery
                 || statement instanceof Statement.DropQuery;

@@ -12,6 +12,7 @@ import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.ViewEntry;
+import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
@@ -73,6 +74,8 @@ final class StatementResults {
                                                 stream.site(),
                                                 stream.region(),
                                                 Timestamps.format(stream.start())))));
+            case FUNCTIONS -> RoutineEditor.listRoutines(RoutineDefinition.Kind.FUNCTION, snapshot);
+            case MODELS -> RoutineEditor.listRoutines(RoutineDefinition.Kind.MODEL, snapshot);
             case VIEWS ->
                 createTable(
                         List.of("name", "sql"),

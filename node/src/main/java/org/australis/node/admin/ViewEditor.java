@@ -86,7 +86,7 @@ record ViewEditor(CatalogDraft draft) {
     }
 
     /** Returns none if the SQL is no longer valid, as after an earlier release has dropped one of its views. */
-    private List<String> listDependencies(QueryEntry query) {
+    List<String> listDependencies(QueryEntry query) {
         try {
             return QueryPlanner.listDependencies(SqlText.of(query.sql()), draft);
         } catch (AustralisException _) {

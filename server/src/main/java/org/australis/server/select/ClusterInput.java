@@ -12,12 +12,14 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
+import org.australis.catalog.metadata.RoutineEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.catalog.metadata.VersionState;
@@ -27,6 +29,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.batch.Column;
 import org.australis.core.io.Futures;
+import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Segment;
@@ -102,8 +105,9 @@ final class ClusterInput implements SelectInput, AutoCloseable {
             return;
         }
         List<String> names = dependencies.stream()
-                .filter(name ->
-                        snapshot.find(TableEntry.KIND, name) != null || snapshot.find(ViewEntry.KIND, name) != null)
+                .filter(name -> snapshot.find(TableEntry.KIND, name) != null
+                        || snapshot.find(ViewEntry.KIND, name) != null
+                        || RoutineDefinition.findRoutineName(name) != null)
                 .toList();
         if (names.isEmpty()) {
             return;
@@ -112,8 +116,12 @@ final class ClusterInput implements SelectInput, AutoCloseable {
                 process.submit(storedData::readConfirmedCatalog),
                 "cannot confirm the definition of " + String.join(", ", names)));
         for (String name : names) {
-            if (Stream.of(TableEntry.KIND, ViewEntry.KIND, ReferenceTableEntry.KIND)
-                    .anyMatch(kind -> current.getEntryVersion(kind, name) != snapshot.getEntryVersion(kind, name))) {
+            String routineName = RoutineDefinition.findRoutineName(name);
+            String key = routineName == null ? name : routineName;
+            Stream<CatalogKind<?>> kinds = routineName == null
+                    ? Stream.of(TableEntry.KIND, ViewEntry.KIND, ReferenceTableEntry.KIND)
+                    : Stream.of(RoutineEntry.KIND);
+            if (kinds.anyMatch(kind -> current.getEntryVersion(kind, key) != snapshot.getEntryVersion(kind, key))) {
                 throw new AustralisException(
                         AustralisException.Code.UNAVAILABLE,
                         "the definition of " + name + " has changed during the SELECT; send it again");

@@ -2,8 +2,10 @@ package org.australis.server.select;
 
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.RoutineEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.ViewEntry;
+import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.schema.TableDefinition;
 import org.australis.sql.catalog.RecordTable;
 import org.australis.sql.catalog.SqlCatalog;
@@ -21,6 +23,11 @@ record SelectCatalog(CatalogSnapshot snapshot) implements SqlCatalog {
     public @Nullable String findViewText(String name) {
         ViewEntry view = snapshot.find(ViewEntry.KIND, name);
         return view == null ? null : view.sql();
+    }
+
+    @Override
+    public @Nullable RoutineDefinition findRoutine(String name) {
+        return RoutineEntry.findDefinition(snapshot, name);
     }
 
     @Override

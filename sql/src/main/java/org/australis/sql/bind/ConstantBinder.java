@@ -39,7 +39,7 @@ final class ConstantBinder implements SyntaxTree.ExpressionExtension {
     }
 
     @Override
-    public @Nullable Expression tryBind(SqlNode node, Function<SqlNode, Expression> operandBinder) {
+    public @Nullable Expression tryBind(SyntaxTree tree, SqlNode node, Function<SqlNode, Expression> operandBinder) {
         return switch (node) {
             case SqlDynamicParam parameter -> bindParameter(parameter);
             case SqlIdentifier name

@@ -121,7 +121,7 @@ public final class ExpressionBinder {
             tree.getTermBudget().addText(text.getValueAs(String.class), position);
         }
         boolean isColumn = node instanceof SqlIdentifier name && name.isSimple() && scope.hasName(name.getSimple());
-        Expression constant = isColumn ? null : tree.getExtension().tryBind(node, this::bindExpression);
+        Expression constant = isColumn ? null : tree.getExtension().tryBind(tree, node, this::bindExpression);
         Expression expression = constant != null ? constant : bindNode(node, position);
         depth--;
         return expression;

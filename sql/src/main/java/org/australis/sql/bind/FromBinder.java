@@ -56,7 +56,12 @@ final class FromBinder {
             }
             case AS -> applyAlias(bindItem(((SqlCall) node).operand(0)), (SqlCall) node);
             case JOIN -> new JoinBinder(queries, (SqlJoin) node).bindJoin();
-            case COLLECTION_TABLE -> new TableFunctionBinder(queries, ((SqlCall) node).operand(0)).bindCall();
+            case COLLECTION_TABLE -> {
+                SqlCall call = ((SqlCall) node).operand(0);
+                yield ExpressionBinder.getFunctionName(call).equals(PredictionBinder.FUNCTION_NAME)
+                        ? PredictionBinder.bindCall(queries, call)
+                        : new TableFunctionBinder(queries, call).bindCall();
+            }
             case LATERAL ->
                 throw tree.createError(
                         node,

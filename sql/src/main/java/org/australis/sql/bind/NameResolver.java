@@ -30,6 +30,7 @@ public final class NameResolver {
     private final Set<String> expandingViews = new HashSet<>();
     private final Map<String, SyntaxTree> viewTrees = new HashMap<>();
     private final TermBudget termBudget = new TermBudget();
+    private final RoutineBinder routines;
     private int operatorCount;
     private boolean isMaterializedView;
 
@@ -44,6 +45,7 @@ public final class NameResolver {
     public NameResolver(SqlCatalog catalog, @Nullable OneShotContext oneShotContext) {
         this.catalog = catalog;
         this.oneShotContext = oneShotContext;
+        routines = new RoutineBinder(catalog, termBudget, dependencies::add);
     }
 
     public static NameResolver createForQuery(SqlCatalog catalog, boolean isMaterializedView) {
@@ -63,6 +65,10 @@ public final class NameResolver {
                 .filter(entry -> entry.getValue() > 1)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
+    }
+
+    RoutineBinder getRoutines() {
+        return routines;
     }
 
     boolean isOneShot() {
@@ -91,7 +97,7 @@ public final class NameResolver {
         return bindTree(SyntaxTree.parseQuery(select, termBudget));
     }
 
-    /** Returns the tables and views that have been resolved. */
+    /** Returns the tables, views and routines that have been resolved. */
     public List<String> listDependencies() {
         return List.copyOf(dependencies);
     }
@@ -147,7 +153,7 @@ public final class NameResolver {
     }
 
     private BoundQuery bindTree(SyntaxTree tree) {
-        return new QueryBinder(this, tree, Map.of()).bindQuery(tree.getRoot());
+        return new QueryBinder(this, tree.withExtension(routines), Map.of()).bindQuery(tree.getRoot());
     }
 
     /** Returns the size of what has been bound. */

@@ -16,12 +16,20 @@ import org.australis.sql.parse.SyntaxTree;
 /** The arguments of one table function call by parameter name, and the clauses of its table argument. */
 final class TableArguments {
     private static final Map<String, List<String>> PARAMETERS = Map.of(
-            "TUMBLE", List.of("DATA", "TIMECOL", "SIZE"),
-            "HOP", List.of("DATA", "TIMECOL", "SLIDE", "SIZE"),
-            "CUMULATE", List.of("DATA", "TIMECOL", "STEP", "SIZE"),
-            "SESSION", List.of("DATA", "TIMECOL", "GAP"),
-            "CLUSTER", List.of("DATA", "TIMECOL", "GAP", "VALUECOL", "TOLERANCE", "MAX_DURATION"),
-            "THROTTLE", List.of("DATA", "TIMECOL", "HOLD_OFF"));
+            "TUMBLE",
+            List.of("DATA", "TIMECOL", "SIZE"),
+            "HOP",
+            List.of("DATA", "TIMECOL", "SLIDE", "SIZE"),
+            "CUMULATE",
+            List.of("DATA", "TIMECOL", "STEP", "SIZE"),
+            "SESSION",
+            List.of("DATA", "TIMECOL", "GAP"),
+            "CLUSTER",
+            List.of("DATA", "TIMECOL", "GAP", "VALUECOL", "TOLERANCE", "MAX_DURATION"),
+            "THROTTLE",
+            List.of("DATA", "TIMECOL", "HOLD_OFF"),
+            "ML_PREDICT",
+            List.of("INPUT", "MODEL", "ARGS"));
 
     private final SyntaxTree tree;
     private final SqlCall call;
@@ -40,13 +48,27 @@ final class TableArguments {
             throw tree.createError(
                     call,
                     "table function " + name
-                            + " is not supported; use TUMBLE, HOP, CUMULATE, SESSION, CLUSTER or THROTTLE");
+                            + " is not supported; use TUMBLE, HOP, CUMULATE, SESSION, CLUSTER, THROTTLE or ML_PREDICT");
         }
         call.getOperandList().forEach(this::assignOperand);
         if (!orderTerms.isEmpty() && !name.equals("THROTTLE")) {
             throw tree.createError(
                     orderTerms.getFirst(), "the table argument of " + name + " takes no ORDER BY; remove it");
         }
+    }
+
+    static boolean isTableFunction(String name) {
+        return PARAMETERS.containsKey(name);
+    }
+
+    /** Returns the columns that the DESCRIPTOR argument {@code parameter} names. */
+    List<SqlNode> listColumns(String parameter) {
+        SqlNode argument = getArgument(parameter);
+        if (argument instanceof SqlCall descriptor && isDescriptor(descriptor)) {
+            return descriptor.getOperandList();
+        }
+        throw tree.createError(
+                argument, "expected DESCRIPTOR(column, ...) as the argument " + parameter + " of " + name);
     }
 
     List<SqlNode> getPartitionKeys() {

@@ -1,10 +1,13 @@
 package org.australis.sql.catalog;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.schema.TableDefinition;
+import org.australis.sql.bind.RoutineBinder;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.syntax.Position;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** A catalog for one process. */
 public final class MemoryCatalog implements SqlCatalog {
     private final Map<String, TableDefinition> tables = new LinkedHashMap<>();
+    private final Map<String, RoutineDefinition> routines = new HashMap<>();
     private final Map<String, String> viewTexts = new LinkedHashMap<>();
 
-    /** Returns a catalog of the tables and views that the statements create. Other statements are ignored. */
+    /** Returns a catalog of the tables, views and routines that the statements create. Other statements are ignored. */
     public static MemoryCatalog fromStatements(List<Statement> statements) {
         MemoryCatalog catalog = new MemoryCatalog();
         for (Statement statement : statements) {
@@ -22,6 +26,8 @@ public final class MemoryCatalog implements SqlCatalog {
                 catalog.addTable(table);
             } else if (statement instanceof Statement.CreateView view) {
                 catalog.addView(view);
+            } else if (statement instanceof Statement.CreateRoutine routine) {
+                catalog.addRoutine(routine);
             }
         }
         return catalog;
@@ -44,6 +50,27 @@ public final class MemoryCatalog implements SqlCatalog {
             return;
         }
         viewTexts.put(statement.name(), statement.select().text());
+    }
+
+    /** Validates a function or a model, and adds it. An existing one cannot change. */
+    public void addRoutine(Statement.CreateRoutine statement) {
+        RoutineDefinition routine = statement.definition();
+        RoutineBinder.validateRoutine(routine, statement.contentPosition(), this);
+        RoutineDefinition existing = routines.putIfAbsent(routine.name(), routine);
+        if (existing != null
+                && statement.onExisting() != Statement.OnExisting.SKIP
+                && !(statement.onExisting() == Statement.OnExisting.REPLACE && existing.equals(routine))) {
+            throw statement
+                    .position()
+                    .createError(
+                            AustralisException.Code.CONFLICT,
+                            "a " + existing.kind().getLabel() + " named '" + routine.name() + "' already exists");
+        }
+    }
+
+    @Override
+    public @Nullable RoutineDefinition findRoutine(String name) {
+        return routines.get(name);
     }
 
     public List<TableDefinition> listTables() {

@@ -1,5 +1,6 @@
 package org.australis.sql.catalog;
 
+import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.schema.TableDefinition;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,10 @@ public interface SqlCatalog {
     /** Returns the text of a view's SELECT. */
     @Nullable
     String findViewText(String name);
+
+    default @Nullable RoutineDefinition findRoutine(String name) {
+        return null;
+    }
 
     /** Returns the record of a query. Only a one-shot SELECT reads one. */
     default @Nullable RecordTable findRecord(String queryName) {

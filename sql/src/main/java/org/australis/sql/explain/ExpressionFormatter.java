@@ -47,6 +47,8 @@ public final class ExpressionFormatter {
                     .collect(Collectors.joining(" " + operator + " "));
         }
         List<String> arguments = call.arguments().stream()
+                .filter(argument -> call.function() != ScalarFunction.ML_PREDICT
+                        || !argument.equals(call.arguments().get(1)))
                 .map(argument -> formatExpression(argument, input))
                 .toList();
         return switch (call.function()) {

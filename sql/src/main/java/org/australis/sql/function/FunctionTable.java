@@ -65,6 +65,12 @@ public final class FunctionTable {
         return name;
     }
 
+    public static boolean isReservedName(String name) {
+        return INSTANCE.definitions.containsKey(name)
+                || NONDETERMINISTIC_NAMES.contains(name)
+                || WINDOW_FUNCTION_NAMES.contains(name);
+    }
+
     public static void refuseNondeterministicName(String name) {
         if (NONDETERMINISTIC_NAMES.contains(name)) {
             throw AustralisException.invalid(

@@ -120,6 +120,11 @@ public final class Expressions {
         return expression;
     }
 
+    /** Counts the columns, literals and operations, and refuses as {@link #checkLimits} does. */
+    public static int countTerms(Expression expression) {
+        return countNodes(expression, 1, 0);
+    }
+
     private static int countNodes(Expression expression, int depth, int previousCount) {
         if (depth > MAX_DEPTH || previousCount >= MAX_NODE_COUNT) {
             throw createLimitError();

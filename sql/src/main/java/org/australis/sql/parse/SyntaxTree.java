@@ -45,11 +45,11 @@ public final class SyntaxTree {
 
     private final ExpressionExtension extension;
 
-    /** Binds the expressions whose meaning depends on the execution, such as parameters. */
+    /** Binds the expressions whose meaning depends on the catalog or the execution, such as parameters. */
     public interface ExpressionExtension {
         /** Returns null for an ordinary expression. {@code operandBinder} binds in the scope of {@code node}. */
         @Nullable
-        Expression tryBind(SqlNode node, Function<SqlNode, Expression> operandBinder);
+        Expression tryBind(SyntaxTree tree, SqlNode node, Function<SqlNode, Expression> operandBinder);
     }
 
     private SyntaxTree(SyntaxTree original, ExpressionExtension extension) {
@@ -61,7 +61,7 @@ public final class SyntaxTree {
     }
 
     private SyntaxTree(SqlText source, boolean isQuery, TermBudget termBudget) {
-        extension = (_, _) -> null;
+        extension = (_, _, _) -> null;
         this.termBudget = termBudget;
         TokenRewriter.Result rewritten =
                 TokenRewriter.rewriteText(source, SqlParser.create("", CONFIG).getMetadata()::isReservedWord);
@@ -98,8 +98,16 @@ public final class SyntaxTree {
         return termBudget;
     }
 
-    public SyntaxTree withExtension(ExpressionExtension newExtension) {
-        return new SyntaxTree(this, newExtension);
+    /** The extensions of this tree precede {@code added}. */
+    public SyntaxTree withExtension(ExpressionExtension added) {
+        return new SyntaxTree(this, (tree, node, operandBinder) -> {
+            Expression expression = extension.tryBind(tree, node, operandBinder);
+            return expression != null ? expression : added.tryBind(tree, node, operandBinder);
+        });
+    }
+
+    public static boolean isReservedWord(String upperCaseWord) {
+        return SqlParser.create("", CONFIG).getMetadata().isReservedWord(upperCaseWord);
     }
 
     public ExpressionExtension getExtension() {

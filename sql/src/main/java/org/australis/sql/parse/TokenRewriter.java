@@ -24,6 +24,7 @@ import org.australis.sql.syntax.TypeParser;
  *   <li>{@code value::type} becomes a subscript that names the type, and a parameter {@code $n} becomes {@code ?}.
  *   <li>A word that Calcite reserves but the supported grammar does not need, such as dec, time or value, is quoted.
  *   <li>{@code [LEFT] SEMI JOIN} and {@code [LEFT] ANTI JOIN} become a LEFT JOIN whose source token is SEMI or ANTI.
+ *   <li>{@code MODEL name} in a call of ML_PREDICT becomes the name.
  * </ul>
  */
 final class TokenRewriter {
@@ -114,6 +115,13 @@ final class TokenRewriter {
             throw token.position()
                     .createError(
                             "MATCH_RECOGNIZE is not supported; use LAG, a self-join with a time bound, or SESSION");
+        }
+        if (token.matches("MODEL")
+                && getEnclosingCall().equals("ML_PREDICT")
+                && cursor.peekToken().isIdentifier()) {
+            Token name = cursor.readToken();
+            appendLine(name, quoteText(name.text(), "\""));
+            return;
         }
         boolean precedesJoin = cursor.peekToken().matches("JOIN");
         if (!previousWord.equals(".") && !previousWord.equals("AS")) {

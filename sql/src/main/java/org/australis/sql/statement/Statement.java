@@ -3,6 +3,7 @@ package org.australis.sql.statement;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.schema.TableDefinition;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
@@ -70,6 +71,15 @@ public sealed interface Statement {
         }
     }
 
+    /** CREATE FUNCTION or CREATE MODEL. {@code contentPosition} is that of a function's expression. */
+    record CreateRoutine(
+            Position position, RoutineDefinition definition, Position contentPosition, OnExisting onExisting)
+            implements Statement {}
+
+    /** DROP FUNCTION or DROP MODEL. */
+    record DropRoutine(Position position, RoutineDefinition.Kind kind, String name, boolean ifExists)
+            implements Statement {}
+
     /** ALTER QUERY ... RESUME: restarts the failed replicas of a query from their checkpoints. */
     record ResumeQuery(Position position, String name) implements Statement {}
 
@@ -129,6 +139,8 @@ public sealed interface Statement {
         QUERIES,
         TABLES,
         STREAMS,
-        VIEWS
+        VIEWS,
+        FUNCTIONS,
+        MODELS
     }
 }

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.sql.statement.Statement.OnExisting;
 import org.australis.sql.syntax.Position;
@@ -143,7 +144,15 @@ public final class StatementParser {
         if (isMaterialized || cursor.acceptTokens("QUERY")) {
             return parseCreateQuery(position, parseIfNotExists(), isMaterialized);
         }
+        RoutineDefinition.Kind routineKind = RoutineParser.acceptKind(cursor);
+        if (routineKind != null) {
+            return RoutineParser.parseCreation(cursor, position, routineKind, parseIfNotExists());
+        }
         if (cursor.acceptTokens("OR", "REPLACE")) {
+            routineKind = RoutineParser.acceptKind(cursor);
+            if (routineKind != null) {
+                return RoutineParser.parseCreation(cursor, position, routineKind, OnExisting.REPLACE);
+            }
             if (cursor.acceptTokens("VIEW")) {
                 return parseCreateView(position, OnExisting.REPLACE);
             }
@@ -254,6 +263,12 @@ public final class StatementParser {
     }
 
     private Statement parseDrop(Position position) {
+        RoutineDefinition.Kind routineKind = RoutineParser.acceptKind(cursor);
+        if (routineKind != null) {
+            boolean ifExists = cursor.acceptTokens("IF", "EXISTS");
+            return new Statement.DropRoutine(
+                    position, routineKind, RoutineParser.parseName(cursor, routineKind), ifExists);
+        }
         if (cursor.acceptTokens("QUERY") || cursor.acceptTokens("MATERIALIZED", "VIEW")) {
             boolean ifExists = cursor.acceptTokens("IF", "EXISTS");
             return new Statement.DropQuery(position, parseObjectName("query"), ifExists, cursor.acceptTokens("PURGE"));
