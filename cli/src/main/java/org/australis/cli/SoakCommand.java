@@ -97,6 +97,11 @@ final class SoakCommand implements Callable<Integer> {
                     "Also copy the files of the running nodes one by one during the faults, and restore some nodes.")
     boolean drawsBackups;
 
+    @Option(
+            names = "--independent-boundaries",
+            description = "Give each site 20 streams, each of which ends its segments at a phase of its own.")
+    boolean hasIndependentBoundaries;
+
     @Option(names = "--trace", description = "Log every segment and event with its virtual time and process.")
     boolean tracing;
 
@@ -126,9 +131,12 @@ final class SoakCommand implements Callable<Integer> {
                     spec.commandLine(),
                     "--lifecycle cannot be combined with --streams, --overload, --faults, --chains or --default-capacities");
         }
-        if (drawsBackups && (changesStreams || runsLifecycle || utilizationPercent != null)) {
+        if ((drawsBackups || hasIndependentBoundaries)
+                && (changesStreams || runsLifecycle || utilizationPercent != null)) {
             throw new ParameterException(
-                    spec.commandLine(), "--backups cannot be combined with --streams, --lifecycle or --overload");
+                    spec.commandLine(),
+                    (drawsBackups ? "--backups" : "--independent-boundaries")
+                            + " cannot be combined with --streams, --lifecycle or --overload");
         }
         if (drawsViews && (drawsChains || changesStreams || runsLifecycle || utilizationPercent != null)) {
             throw new ParameterException(
@@ -175,6 +183,9 @@ final class SoakCommand implements Callable<Integer> {
         RandomSimulation simulation = new RandomSimulation(seed, faultKinds, !usesDefaultCapacities, drawsChains);
         if (drawsViews) {
             simulation.enableViews();
+        }
+        if (hasIndependentBoundaries) {
+            simulation.enableIndependentBoundaries();
         }
         return drawsBackups ? simulation.enableBackups() : simulation;
     }

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.australis.core.time.Span;
 import org.australis.dataflow.step.WakeupTimer;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the backlog of a node's readers into jobs. A job has the earliest span that no other computes, for all readers that need
@@ -17,7 +19,10 @@ import org.australis.transport.Endpoint;
  */
 final class ReplayScheduler implements OwnedJob.Listener {
     /** The most running jobs, apart from one for a blocked reader. */
-    private static final int MAX_JOB_COUNT = 8;
+    private static final int MAX_JOB_COUNT = 24;
+
+    /** An owner's second job uses a worker while its first waits for a round trip. */
+    private static final int MIN_JOBS_PER_WORKER = 2;
 
     /** A job that is this many times slower than another is moved to a less busy worker. */
     private static final int STRAGGLER_FACTOR = 4;
@@ -25,6 +30,7 @@ final class ReplayScheduler implements OwnedJob.Listener {
     private final Endpoint endpoint;
     private final WorkerDirectory workers;
     private final JobSizer sizer;
+    private final ResultBudget budget;
     private final WakeupTimer timer;
     private final List<ReplayReader> readers = new ArrayList<>();
     private final List<OwnedJob> jobs = new ArrayList<>();
@@ -42,6 +48,7 @@ final class ReplayScheduler implements OwnedJob.Listener {
         this.endpoint = endpoint;
         this.workers = workers;
         sizer = new JobSizer(endpoint.environment(), baseJobDuration);
+        budget = new ResultBudget(endpoint.heap());
         timer = new WakeupTimer(endpoint.environment(), this::updateJobs);
     }
 
@@ -95,12 +102,9 @@ final class ReplayScheduler implements OwnedJob.Listener {
         if (readers.stream()
                         .anyMatch(reader ->
                                 reader.lacksJobSince(now - endpoint.timeouts().sessionTimeoutNanos()))
-                && (isWindowFull() || listRunningJobs().stream().anyMatch(OwnedJob::lacksCredit))) {
+                && (budget.isExhausted(jobs) || listRunningJobs().stream().anyMatch(OwnedJob::lacksCredit))) {
             readers.stream().filter(isIdle).forEach(ReplayReader::suspendReader);
         }
-        // The output of a job that no lane has reached waits at its worker.
-        List<OwnedJob> reachedJobs =
-                jobs.stream().filter(job -> job.isNextFor(_ -> true)).toList();
         for (OwnedJob job : jobs) {
             if (job.isRunning() && sizer.isTooLong(job)) {
                 job.endSession(OwnedJob.Outcome.FINISHED);
@@ -108,11 +112,9 @@ final class ReplayScheduler implements OwnedJob.Listener {
                 referenceCost = 0;
                 suspendFailedWorker(job);
                 job.endSession(OwnedJob.Outcome.FINISHED);
-            } else if (job.isRunning()) {
-                job.updateSession(endpoint.capacities().heapBytes()
-                        / (reachedJobs.contains(job) ? 32L * reachedJobs.size() : 512));
             }
         }
+        budget.grantCredit(jobs);
         jobs.removeIf(OwnedJob::isConsumed);
         startJobs(now);
         if (!isUnused()) {
@@ -132,11 +134,6 @@ final class ReplayScheduler implements OwnedJob.Listener {
 
     private void suspendFailedWorker(OwnedJob job) {
         workers.suspendWorker(job.getWorker(), 10 * endpoint.timeouts().sessionTimeoutNanos());
-    }
-
-    private boolean isWindowFull() {
-        return jobs.stream().mapToLong(OwnedJob::countBufferedBytes).sum()
-                > endpoint.capacities().heapBytes() / 20;
     }
 
     private void startJobs(long nowNanos) {
@@ -162,13 +159,13 @@ final class ReplayScheduler implements OwnedJob.Listener {
             return false;
         }
         List<OwnedJob> runningJobs = listRunningJobs();
-        // A job has at most one thread per task, and each further worker must compile the operators.
-        String worker = workers.findWorker(
-                runningJobs.stream().map(OwnedJob::getWorker).toList(),
-                Math.ceilDiv(RunningJob.findMaxThreadCount(endpoint), gaps.size()));
+        String worker = findWorker(gaps, runningJobs);
         boolean isRequired = isUrgent
                 && (worker == null || endpoint.monotonicNanos() < localExpiryNanos)
                 && runningJobs.stream().noneMatch(OwnedJob::isRequired);
+        if (worker == null && !isRequired) {
+            worker = hasWaitingReader(gaps) ? tryFreeWorker(gaps) : null;
+        }
         if (worker == null && !isRequired) {
             return false;
         }
@@ -187,13 +184,47 @@ final class ReplayScheduler implements OwnedJob.Listener {
         return true;
     }
 
+    private @Nullable String findWorker(Map<ReplayReader, Span> gaps, List<OwnedJob> runningJobs) {
+        // A job has at most one thread per task.
+        return workers.findWorker(
+                gaps.keySet().stream()
+                        .flatMap(reader -> reader.getInputRegions().stream())
+                        .collect(Collectors.toSet()),
+                runningJobs.stream().map(OwnedJob::getWorker).toList(),
+                Math.max(MIN_JOBS_PER_WORKER, Math.ceilDiv(RunningJob.findMaxThreadCount(endpoint), gaps.size())));
+    }
+
+    /** Ends the job of {@link #findUnawaitedJob} if its worker can then take the job of {@code gaps}, and returns that worker. */
+    private @Nullable String tryFreeWorker(Map<ReplayReader, Span> gaps) {
+        OwnedJob job = findUnawaitedJob();
+        String worker = job == null
+                ? null
+                : findWorker(
+                        gaps,
+                        listRunningJobs().stream()
+                                .filter(other -> !other.equals(job))
+                                .toList());
+        if (job != null && worker != null) {
+            job.endSession(OwnedJob.Outcome.FINISHED);
+        }
+        return worker;
+    }
+
+    /** Returns the newest running job that no reader waits for, or null. */
+    private @Nullable OwnedJob findUnawaitedJob() {
+        return listRunningJobs().reversed().stream()
+                .filter(job -> !job.isRequired() && !job.isNextFor(ReplayReader::isWaiting))
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Returns the first gaps of the readers that share the next job, which all begin within its span. It is empty if no job is due. */
     private Map<ReplayReader, Span> selectNextGaps() {
-        boolean isWindowFull = isWindowFull();
+        boolean isBudgetExhausted = budget.isExhausted(jobs);
         Map<ReplayReader, Span> gapsByReader = new LinkedHashMap<>();
         for (ReplayReader reader : readers) {
             Span gap = reader.findFirstGap();
-            if (gap != null && (!isWindowFull || gap.from() == reader.getCursor())) {
+            if (gap != null && (!isBudgetExhausted || gap.from() == reader.getCursor())) {
                 gapsByReader.put(reader, gap);
             }
         }
@@ -250,11 +281,9 @@ final class ReplayScheduler implements OwnedJob.Listener {
      * ended in that way, so {@link #startJobs} terminates.
      */
     private boolean tryReserveJob(boolean isReaderBlocked, boolean isReaderWaiting) {
-        if (isReaderWaiting && listRunningJobs().size() > MAX_JOB_COUNT) {
-            listRunningJobs().reversed().stream()
-                    .filter(job -> !job.isNextFor(ReplayReader::isWaiting))
-                    .findFirst()
-                    .ifPresent(job -> job.endSession(OwnedJob.Outcome.FINISHED));
+        OwnedJob job = isReaderWaiting && listRunningJobs().size() > MAX_JOB_COUNT ? findUnawaitedJob() : null;
+        if (job != null) {
+            job.endSession(OwnedJob.Outcome.FINISHED);
         }
         // While a job is much slower than its input arrived, further ones would only take its processing time.
         return isReaderBlocked

@@ -158,18 +158,13 @@ final class RunningTask {
     }
 
     /** Describes the work of {@link #runStep}. */
-    WorkMeter.Step describeStep(JobStep next) {
+    WorkMeter.Step describeStep(JobStep next, WorkMeter.Purpose purpose) {
         long to = Math.min(next.getEnd(), task.to());
         int rowCount = IntStream.range(0, scans.size())
                 .map(port -> scans.get(port).cursor < to ? next.countRows(inputs.get(port)) : 0)
                 .sum();
         return new WorkMeter.Step(
-                identity.fragment() + "/job",
-                true,
-                WorkMeter.Purpose.RECOMPUTATION,
-                Math.clamp(task.from(), cursor, to),
-                to,
-                rowCount);
+                identity.fragment() + "/job", true, purpose, Math.clamp(task.from(), cursor, to), to, rowCount);
     }
 
     /** Records a failure instead of throwing it. */

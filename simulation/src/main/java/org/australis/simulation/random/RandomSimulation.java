@@ -19,6 +19,7 @@ import org.australis.core.value.Durations;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.history.History;
 import org.australis.simulation.invariant.Correction;
+import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
@@ -40,6 +41,7 @@ public final class RandomSimulation implements SeededSimulation {
     private final List<String> script = new ArrayList<>();
     private boolean hasLatentDamage;
     private boolean drawsBackups;
+    private boolean hasIndependentBoundaries;
 
     /**
      * Creates a simulation that draws from {@code faultKinds}. With none, it runs without faults.
@@ -68,6 +70,12 @@ public final class RandomSimulation implements SeededSimulation {
     /** Adds a {@link BackupEpisode} to each episode of faults. */
     public RandomSimulation enableBackups() {
         drawsBackups = true;
+        return this;
+    }
+
+    /** See {@link InputData#hasIndependentBoundaries}. */
+    public RandomSimulation enableIndependentBoundaries() {
+        hasIndependentBoundaries = true;
         return this;
     }
 
@@ -108,6 +116,7 @@ public final class RandomSimulation implements SeededSimulation {
             Simulation simulation = new Simulation(
                     world,
                     topology,
+                    new InputData(world.getSeed(), hasIndependentBoundaries),
                     queries,
                     topology.getSiteCount() - lateSiteCount,
                     retentionNanos,
@@ -144,7 +153,8 @@ public final class RandomSimulation implements SeededSimulation {
     private String formatCommand() {
         String command = "australis soak " + world.getSeed() + " 1" + (drawsCapacities ? "" : " --default-capacities")
                 + (templates.equals(QueryTemplate.CHAINS) ? " --chains" : "")
-                + (templates.equals(QueryTemplate.RUNNING) ? " --views" : "") + (drawsBackups ? " --backups" : "");
+                + (templates.equals(QueryTemplate.RUNNING) ? " --views" : "") + (drawsBackups ? " --backups" : "")
+                + (hasIndependentBoundaries ? " --independent-boundaries" : "");
         return faultKinds.equals(FaultKind.ALL)
                 ? command
                 : command + " --faults "
