@@ -134,6 +134,13 @@ public final class FragmentHost {
         endpoint.rpc()
                 .register(
                         OpenSessions.LIST_OPEN_SESSIONS, id -> CompletableFuture.completedFuture(listOpenSessions(id)));
+        endpoint.rpc()
+                .register(
+                        LastUpdate.FIND_LAST_UPDATE,
+                        request -> LastUpdate.findUpdate(
+                                findReplica(new FragmentId(request.queryId(), request.stage(), 0)),
+                                request,
+                                scheduler));
         catalog.addListener(this::applyCatalog);
         applyCatalog(catalog.getSnapshot());
         frontiers.synchronizeCatalog(catalog);

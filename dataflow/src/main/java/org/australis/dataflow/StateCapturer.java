@@ -81,6 +81,12 @@ final class StateCapturer {
         });
     }
 
+    /** Passes the stable state to {@code reader} between two steps, or null if it is not usable. The reader must not retain it. */
+    void readStableState(Consumer<@Nullable StableState> reader) {
+        runWithStableState(
+                () -> reader.accept(isStateUsable() ? lifecycle.getState().stableState() : null));
+    }
+
     private long getStateBytes() {
         return lifecycle.getState().stableState().getStateBytes();
     }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -476,6 +477,14 @@ final class OperatorPipeline implements Pipeline {
             total += operator.estimateStateBytes();
         }
         return total;
+    }
+
+    @Override
+    public @Nullable ToLongFunction<Batch> forkUpdateIndex() {
+        checkAtBoundary("forkUpdateIndex");
+        return operators.length > 0 && operators[operators.length - 1] instanceof UpdateIndexOperator index
+                ? index.forkIndex()
+                : null;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.australis.engine;
 
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.australis.core.batch.Batch;
 import org.australis.core.storage.ImmutableFile;
 import org.australis.core.wire.WireWriter;
@@ -71,6 +72,15 @@ public interface Pipeline {
 
     /** Returns a time before which no input row of a session operator, by its result time, is in an open session, or {@code Timestamps.END}. */
     long getOpenSessionStart();
+
+    /**
+     * Returns a function from the key columns of one row to the last result time of that key so far, or {@code Timestamps.BEGINNING}. It may
+     * read files, and any one thread may call it. Call this in constant time, only between {@link #advance} and the next {@link #accept}.
+     *
+     * @return null unless the plan ends in an {@link org.australis.engine.plan.PlanNode.UpdateIndex}
+     */
+    @Nullable
+    ToLongFunction<Batch> forkUpdateIndex();
 
     /** Returns how many expression evaluations failed and yielded NULL. */
     long getErrorCount();

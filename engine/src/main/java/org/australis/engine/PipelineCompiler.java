@@ -160,6 +160,7 @@ public final class PipelineCompiler {
             case PlanNode.RunningAggregate aggregate ->
                 RunningAggregateOperator.compile(aggregate, queryStart, options.storeFiles());
             case PlanNode.RunningTopN topN -> () -> new RunningTopNOperator(topN, queryStart, options.storeFiles());
+            case PlanNode.UpdateIndex index -> () -> new UpdateIndexOperator(index, options.storeFiles());
             case PlanNode.StartFilter _ -> () -> new StartFilterOperator(queryStart);
             case PlanNode.IntervalJoin join ->
                 join.limit() == null ? IntervalJoinOperator.compile(join) : LookupJoinOperator.compile(join);

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
 import org.australis.core.time.Timestamps;
+import org.australis.node.select.StoredData;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.sql.statement.StatementParser;
 import org.junit.jupiter.api.Test;
@@ -40,6 +44,17 @@ class MaterializedViewStatementTest {
                         .await(script.cluster.getAdmin().describeQuery("totals"))
                         .keyColumns())
                 .containsExactly(0);
+        QueryEntry view = script.cluster.getCatalog().get(QueryEntry.KIND, "totals");
+        StoredData data =
+                script.cluster.getNode(script.listNodeNames().getFirst()).getStoredData();
+        for (int stream : List.of(1, 2)) {
+            Batch key = new Batch(1, new long[1], new Column[] {new Column.Ints(new int[] {stream}, null)});
+            assertThat(script.cluster
+                            .await(data.findLastUpdate(view, key))
+                            .orElseThrow()
+                            .time())
+                    .isEqualTo(stream == 1 ? 6 * Timestamps.SECOND - 1 : Timestamps.BEGINNING);
+        }
     }
 
     @Test

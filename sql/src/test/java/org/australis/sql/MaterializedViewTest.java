@@ -8,12 +8,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.Pipeline;
+import org.australis.engine.PipelineCompiler;
+import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.PlanNode;
@@ -29,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares materialized views and the operators with state_ttl with DuckDB. {@code australis.sql.queryCount} configures a longer run. */
 class MaterializedViewTest {
@@ -115,6 +121,51 @@ class MaterializedViewTest {
                 "SELECT a.x, c.x FROM a JOIN c ON a.k = c.k",
                 createOptions(STATE_TTL, null),
                 "SELECT a.x, c.x, GREATEST(a.ts, c.ts) FROM a JOIN c ON a.k = c.k AND ABS(epoch_us(a.ts) - epoch_us(c.ts)) <= 300000");
+    }
+
+    /** The replica that answers may be before or after the frontier of the SELECT, or have no index. */
+    @ParameterizedTest
+    @ValueSource(longs = {Timestamps.END, 2 * Timestamps.SECOND})
+    void lookupByKeyEqualsAScanOfTheLog(long stateTtl) {
+        QueryPlan plan = TestTables.planQuery(
+                "SELECT COUNT(*) AS n, tag, k FROM a GROUP BY k, tag", createOptions(stateTtl, 0L));
+        PipelineOptions options = new PipelineOptions(Timestamps.BEGINNING, Map.of(), Long.MAX_VALUE);
+        Pipeline scan = PipelineCompiler.compile(plan.scans().getFirst().root(), options)
+                .create();
+        scan.accept(0, TestTables.generateRows(1).get("a"));
+        Batch rows = scan.advance(Timestamps.END);
+        PipelineFactory stages =
+                PipelineCompiler.compile(plan.stages().getFirst().root(), options);
+        Pipeline complete = stages.create();
+        complete.accept(0, rows);
+        MemoryInput input = createInput(complete.advance(Timestamps.END));
+        SplittableRandom random = new SplittableRandom(1);
+        int foundCount = 0;
+        for (int attempt = 0; attempt < 150; attempt++) {
+            input.frontier = random.nextInt(5) == 0 ? Timestamps.END : TestTables.drawTime(random, 1);
+            long cursor = random.nextBoolean() ? input.frontier : TestTables.drawTime(random, 1);
+            Pipeline replica = stages.create();
+            replica.accept(0, rows.slice(Timestamps.BEGINNING, cursor));
+            replica.advance(cursor);
+            boolean hasIndex = random.nextInt(5) > 0;
+            input.index = key ->
+                    hasIndex ? new Span(Timestamps.add(replica.forkUpdateIndex().applyAsLong(key), 1), cursor) : null;
+            String select = "SELECT n, k FROM objects WHERE 'low' = tag AND n <> 2 AND k%s = " + random.nextInt(6);
+            List<String> expected = runSelect(select.formatted(" + 0"), plan, input);
+            input.requests.clear();
+
+            assertThat(runSelect(select.formatted(""), plan, input))
+                    .as("attempt %d", attempt)
+                    .isEqualTo(expected);
+            if (hasIndex && cursor == input.frontier && stateTtl == Timestamps.END) {
+                assertThat(input.requests)
+                        .hasSizeLessThan(2)
+                        .allMatch(
+                                request -> request.span().to() == request.span().from() + 1);
+            }
+            foundCount += expected.size();
+        }
+        assertThat(foundCount).isGreaterThan(30);
     }
 
     @Test
@@ -254,6 +305,14 @@ class MaterializedViewTest {
     }
 
     private static List<String> selectCurrentRows(QueryPlan plan, Batch log) {
+        return runSelect("SELECT * FROM objects", plan, createInput(log));
+    }
+
+    private static MemoryInput createInput(Batch log) {
+        return new MemoryInput(Map.of("records.objects", log.isEmpty() ? log : BatchChunks.appendTimeColumn(log)));
+    }
+
+    private static List<String> runSelect(String text, QueryPlan plan, MemoryInput input) {
         SqlCatalog catalog = new SqlCatalog() {
             @Override
             public @Nullable TableDefinition findTable(String name) {
@@ -270,9 +329,7 @@ class MaterializedViewTest {
                 return RecordTable.describeRecord(name, List.of(plan), this);
             }
         };
-        MemoryInput input =
-                new MemoryInput(Map.of("records.objects", log.isEmpty() ? log : BatchChunks.appendTimeColumn(log)));
-        OneShotQuery select = new OneShotQuery(SqlText.of("SELECT * FROM objects"), catalog, List.of(), 0);
+        OneShotQuery select = new OneShotQuery(SqlText.of(text), catalog, List.of(), 0);
         List<Batch> rows = new ArrayList<>();
         select.execute(new Execution(input, 1L << 30, _ -> {}), rows::add);
         return DuckDbOracle.formatRows(select.getSchema(), Batch.concatenate(rows));

@@ -8,9 +8,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import org.australis.core.batch.Batch;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.sql.oneshot.SelectInput;
+import org.jspecify.annotations.Nullable;
 
 /** Serves tables in slices of random sizes, with no more than the requested rows and columns, and records the requests. */
 final class MemoryInput implements SelectInput {
@@ -21,6 +25,7 @@ final class MemoryInput implements SelectInput {
     /** The frontiers that differ from {@link #frontier}. */
     final Map<String, Long> frontiersByTable = new HashMap<>();
 
+    Function<Batch, @Nullable Span> index = _ -> null;
     long bufferedBytesPerReader;
     int openReaderCount;
     int readRowCount;
@@ -35,6 +40,11 @@ final class MemoryInput implements SelectInput {
     @Override
     public long getCurrentTime() {
         return currentTime;
+    }
+
+    @Override
+    public @Nullable Span findSpanWithoutKey(TableDefinition log, Batch key) {
+        return index.apply(key);
     }
 
     @Override

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param dependencies the routines that it calls, as {@link RoutineDefinition#formatDependency} gives them
  */
 public record RoutineEntry(RoutineDefinition definition, List<String> dependencies) {
-    public static final CatalogKind<RoutineEntry> KIND = new CatalogKind<>("routine", RoutineEntry.class, true);
+    public static final CatalogKind<RoutineEntry> KIND = new CatalogKind<>("routine", RoutineEntry.class);
 
     public static @Nullable RoutineDefinition findDefinition(CatalogSnapshot snapshot, String name) {
         RoutineEntry entry = snapshot.find(KIND, name);

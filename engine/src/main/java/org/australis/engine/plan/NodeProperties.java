@@ -42,6 +42,7 @@ public record NodeProperties(History history, List<Integer> combinedPorts, boole
                     PlanNode.Throttle _,
                     PlanNode.RunningOver _,
                     PlanNode.RunningAggregate _ -> new NodeProperties(History.SINCE_START, FIRST_PORT, false);
+            case PlanNode.UpdateIndex _ -> new NodeProperties(History.SINCE_START, NO_PORTS, false);
             case PlanNode.RunningTopN topN -> new NodeProperties(History.SINCE_START, FIRST_PORT, topN.limit() > 1);
             case PlanNode.IntervalJoin join -> {
                 boolean onlyAddsRows =

@@ -28,7 +28,8 @@ public final class OutputGrid {
                 QueryPlan.Step producer = getProducer(plan, stage, input);
                 yield findResultGrid(plan, producer, producer.root());
             }
-            case PlanNode.Calc calc -> findResultGrid(plan, step, calc.input());
+            case PlanNode.Calc _, PlanNode.UpdateIndex _ ->
+                findResultGrid(plan, step, node.inputs().getFirst());
             case PlanNode.WindowAggregate aggregate ->
                 new TimeGrid(Timestamps.computeGcd(aggregate.slide(), aggregate.size()), aggregate.delay() + 1);
             case PlanNode.TopN topN ->

@@ -360,6 +360,19 @@ public sealed interface PlanNode {
         }
     }
 
+    /** Passes on the upsert log of a materialized view, and remembers the last result time of each key for lookups. It ends the last stage. */
+    record UpdateIndex(PlanNode input, List<Integer> keys) implements PlanNode {
+        @Override
+        public Schema schema() {
+            return input.schema();
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
     /** Keeps the rows whose result time is not before the query's start, and appends that time. Result times are kept. */
     record StartFilter(PlanNode input) implements PlanNode {
         @Override

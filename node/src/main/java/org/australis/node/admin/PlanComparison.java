@@ -120,6 +120,7 @@ record PlanComparison(String problem, @Nullable QueryPlan replacement) {
                     PlanNode.Union _,
                     PlanNode.ReferenceJoin _,
                     PlanNode.StartFilter _,
+                    PlanNode.UpdateIndex _,
                     PlanNode.RunningAggregate _,
                     PlanNode.RunningTopN _ -> Stream.empty();
             case PlanNode.WindowAssign window -> Stream.of(window.slide(), window.size());

@@ -2,6 +2,7 @@ package org.australis.node.select;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.australis.catalog.CatalogSnapshot;
@@ -10,8 +11,11 @@ import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.placement.ScanMembers;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchCodec;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Span;
+import org.australis.dataflow.LastUpdate;
 import org.australis.dataflow.input.committed.CommittedInput;
 import org.australis.dataflow.input.committed.CommittedReader;
 import org.australis.ingest.streams.StreamMethods;
@@ -99,6 +103,27 @@ public final class StoredData {
                         .filter(status -> status.queryId() == version.id()
                                 && status.stage() == version.stages().size() - 1)
                         .toList());
+    }
+
+    /** Asks all replicas of a materialized view, and takes the first answer. It is empty if none has one in time. */
+    public CompletableFuture<Optional<LastUpdate>> findLastUpdate(QueryEntry view, Batch key) {
+        LastUpdate.Request request =
+                new LastUpdate.Request(view.id(), view.stages().size() - 1, BatchCodec.encode(key));
+        CompletableFuture<Optional<LastUpdate>> firstAnswer = new CompletableFuture<>();
+        List<CompletableFuture<Boolean>> calls = view.listOutputNodes().stream()
+                .map(node -> endpoint.rpc()
+                        .call(
+                                node,
+                                LastUpdate.FIND_LAST_UPDATE,
+                                request,
+                                endpoint.timeouts().sessionTimeoutNanos())
+                        .handle((update, error) -> error == null && firstAnswer.complete(Optional.of(update))))
+                .toList();
+        Futures.addCallbacks(
+                Futures.collectAll(calls),
+                _ -> firstAnswer.complete(Optional.empty()),
+                firstAnswer::completeExceptionally);
+        return firstAnswer;
     }
 
     public CommittedReader openTable(List<CommittedInput.Source> sources, int readerCount) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -30,6 +31,7 @@ import org.australis.core.batch.BatchCodec;
 import org.australis.core.batch.Column;
 import org.australis.core.io.Futures;
 import org.australis.core.schema.RoutineDefinition;
+import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.Segment;
@@ -177,6 +179,14 @@ final class ClusterInput implements SelectInput, AutoCloseable {
     @Override
     public void addIndexBytes(long byteCount) {
         grant.addReferenceBytes(byteCount);
+    }
+
+    @Override
+    public @Nullable Span findSpanWithoutKey(TableDefinition log, Batch key) {
+        QueryEntry view = Objects.requireNonNull(findQuery(log.name()));
+        return cursor.await(process.submit(() -> storedData.findLastUpdate(view, key)))
+                .map(update -> new Span(Timestamps.add(update.time(), 1), update.cursor()))
+                .orElse(null);
     }
 
     @Override

@@ -117,6 +117,7 @@ final class OperatorFormatter {
                 addAttribute("limit", String.valueOf(topN.limit()));
                 addStateTtl(topN.stateTtl());
             }
+            case PlanNode.UpdateIndex index -> addAttribute("keys", formatColumns(input, index.keys()));
             case PlanNode.StartFilter _ -> {}
             case PlanNode.IntervalJoin join -> addIntervalJoin(join);
             case PlanNode.TemporalJoin join -> {

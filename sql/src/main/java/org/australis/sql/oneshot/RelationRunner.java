@@ -250,7 +250,12 @@ final class RelationRunner {
                         output);
             case Relation.Sort sort -> new SortRunner(this, sort, request).run(output);
             case Relation.Join join -> new JoinRunner(this, join, request).run(output);
-            default -> new BlockingRunner(this, request, output).run(relation);
+            default -> {
+                if (!(relation instanceof Relation.OrderedOver over
+                        && KeyLookupRunner.tryRun(this, catalog, over, request, output))) {
+                    new BlockingRunner(this, request, output).run(relation);
+                }
+            }
         }
     }
 

@@ -52,6 +52,14 @@ public interface SelectInput {
     /** Precedes the indexing of reference tables, and throws if they do not fit. A negative {@code byteCount} releases the memory. */
     default void addIndexBytes(long byteCount) {}
 
+    /**
+     * Returns a span in which the log of a materialized view has no row of {@code key}, or null if none is known. It begins directly after a row
+     * of that key, or at {@code Timestamps.BEGINNING}.
+     */
+    default @Nullable Span findSpanWithoutKey(TableDefinition log, Batch key) {
+        return null;
+    }
+
     /** Returns the extent of the request's streams. It does not change within one execution. */
     Extent getExtent(Request request);
 

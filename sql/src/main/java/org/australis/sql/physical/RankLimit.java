@@ -9,13 +9,13 @@ import org.australis.engine.plan.ScalarFunction;
 import org.australis.sql.logical.Literals;
 
 /** Derives the N of a top-N from the filter on its rank column. */
-final class RankLimit {
+public final class RankLimit {
     private static final long NO_LIMIT = Long.MAX_VALUE;
 
     private RankLimit() {}
 
     /** Returns a value above which {@code column} cannot satisfy all {@code conjuncts}, or {@code Long.MAX_VALUE}. */
-    static long deriveLimit(List<Expression> conjuncts, int column) {
+    public static long deriveLimit(List<Expression> conjuncts, int column) {
         return conjuncts.stream()
                 .mapToLong(conjunct -> findLimit(conjunct, column))
                 .min()

@@ -78,7 +78,7 @@ final class Partitioning {
     /** Returns the column of each input that corresponds to an output column, if the operator never combines its values. */
     private static @Nullable List<Integer> traceColumn(PlanNode node, int column) {
         return switch (node) {
-            case PlanNode.Input _ -> null;
+            case PlanNode.Input _, PlanNode.UpdateIndex _ -> null;
             case PlanNode.Union union -> Collections.nCopies(union.inputs().size(), column);
             case PlanNode.Calc calc ->
                 calc.projections().get(column) instanceof Expression.ColumnReference source

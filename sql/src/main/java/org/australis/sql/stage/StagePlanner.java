@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.plan.UpsertLog;
 import org.australis.sql.physical.OperatorTree;
 import org.australis.sql.statement.PlannerOptions;
 
@@ -31,6 +33,16 @@ public final class StagePlanner {
         if (last.scan() || planner.stages.getLast().partitionCount() > 1) {
             PlanNode merge = new PlanNode.Input(0, tree.root().schema());
             planner.stages.add(new QueryPlan.Stage(List.of(last), merge, 1, 0, List.of()));
+        }
+        UpsertLog log = tree.upsertLog();
+        if (log != null) {
+            QueryPlan.Stage stage = planner.stages.removeLast();
+            planner.stages.add(new QueryPlan.Stage(
+                    stage.inputs(),
+                    new PlanNode.UpdateIndex(stage.root(), log.keyColumns()),
+                    1,
+                    Timestamps.END,
+                    stage.outputKeys()));
         }
         return new QueryPlan(
                 schema,

@@ -74,7 +74,8 @@ final class StartPlanner {
             case PlanNode.Throttle throttle -> extendDuration(inputDuration, node, throttle.time(), throttle.holdOff());
             case PlanNode.OrderedOver over -> extendDuration(inputDuration, node, over.time(), 0);
             case PlanNode.RunningOver over -> extendDuration(inputDuration, node, over.time(), 0);
-            case PlanNode.RunningAggregate _, PlanNode.RunningTopN _, PlanNode.StartFilter _ -> inputDuration;
+            case PlanNode.RunningAggregate _, PlanNode.RunningTopN _, PlanNode.StartFilter _, PlanNode.UpdateIndex _ ->
+                inputDuration;
             case PlanNode.IntervalJoin join when join.upper() == Timestamps.END -> inputDuration;
             case PlanNode.TemporalJoin join ->
                 extendDuration(
@@ -110,7 +111,8 @@ final class StartPlanner {
                 computeColumnLookback(over.input(), over.time().index(), 0);
             case PlanNode.RunningOver over ->
                 computeColumnLookback(over.input(), over.time().index(), 0);
-            case PlanNode.RunningAggregate _, PlanNode.RunningTopN _, PlanNode.StartFilter _ -> 0;
+            case PlanNode.RunningAggregate _, PlanNode.RunningTopN _, PlanNode.StartFilter _, PlanNode.UpdateIndex _ ->
+                0;
             case PlanNode.WindowAssign window
             when window.omitsEarlyWindows() -> computeColumnLookback(window.input(), window.timeColumn(), 0);
             case PlanNode.WindowAggregate window

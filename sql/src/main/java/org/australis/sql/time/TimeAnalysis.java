@@ -93,6 +93,7 @@ public final class TimeAnalysis {
             case PlanNode.RunningOver over -> delayRows(over, over.time());
             case PlanNode.RunningAggregate _, PlanNode.RunningTopN _ ->
                 RowTimes.forTimeColumn(node.schema().size(), node.schema().size() - 1);
+            case PlanNode.UpdateIndex index -> getTimes(index.input());
             case PlanNode.StartFilter filter -> getTimes(filter.input()).appendResultTime();
             case PlanNode.IntervalJoin join -> joinRows(join);
             case PlanNode.TemporalJoin join ->
@@ -275,6 +276,7 @@ public final class TimeAnalysis {
                     PlanNode.Union _,
                     PlanNode.WindowAssign _,
                     PlanNode.StartFilter _,
+                    PlanNode.UpdateIndex _,
                     PlanNode.ReferenceJoin _ -> 0;
             case PlanNode.SessionAssign _,
                     PlanNode.ClusterAssign _,
