@@ -73,8 +73,10 @@ One file per design decision: the problem, the options, the measurements and wha
 | [long-lookbacks](long-lookbacks.md) | A correction that cannot end gives up its tentative lane |
 | [lost-files](lost-files.md) | A lost Raft log, chunk or spool file |
 | [lost-regions](lost-regions.md) | Replacing the replicas of a lost region |
+| [materialized-views](materialized-views.md) | Materialized views are upsert logs |
 | [memory-quotas](memory-quotas.md) | Memory quotas |
 | [mergeable-aggregates](mergeable-aggregates.md) | Variances, ARG_MAX and ARRAY_AGG that do not depend on order |
+| [models](models.md) | Models are evaluated in Java |
 | [module-layout](module-layout.md) | Modules by concept |
 | [name-reuse](name-reuse.md) | Name reuse |
 | [new-user-trial](new-user-trial.md) | New-user trial |

@@ -74,7 +74,7 @@ public interface Pipeline {
     long getOpenSessionStart();
 
     /**
-     * Returns a function from the key columns of one row to the last result time of that key so far, or {@code Timestamps.BEGINNING}. It may
+     * Returns a function from the key columns of one row to the last result time of that key so far, or {@code Timestamps.BEGINNING} if it is absent or expired. It may
      * read files, and any one thread may call it. Call this in constant time, only between {@link #advance} and the next {@link #accept}.
      *
      * @return null unless the plan ends in an {@link org.australis.engine.plan.PlanNode.UpdateIndex}

@@ -32,8 +32,7 @@ final class UpdateIndexOperator implements Operator {
                                 listKeyColumns(node),
                                 -1,
                                 1,
-                                Timestamps.END),
-                        files));
+                                node.stateTtl()), StoreFiles.allowsFiles(node.stateTtl()) ? files : null));
     }
 
     private UpdateIndexOperator(PlanNode.UpdateIndex node, KeyedStore store) {
@@ -68,7 +67,7 @@ final class UpdateIndexOperator implements Operator {
             }
             store.append(rows.gather(lastRows, lastRows.length));
         }
-        store.expireBefore(Timestamps.BEGINNING);
+        store.expireBefore(Timestamps.subtract(boundary, node.stateTtl()));
     }
 
     @Override

@@ -95,7 +95,7 @@ class OperatorCoverageTest {
         nodes.add(new PlanNode.OrderedOver(INPUT, TIME, TIME_KEYS, ORDER, partitionCalls));
         nodes.add(new PlanNode.IntervalJoin(INPUT, SECOND_INPUT, JoinType.LEFT, KEYS, KEYS, TIME, TIME, -1, 1, null));
         nodes.add(new PlanNode.StartFilter(INPUT));
-        nodes.add(new PlanNode.UpdateIndex(INPUT, KEYS));
+        nodes.add(new PlanNode.UpdateIndex(INPUT, KEYS, Timestamps.END));
         List<AggregateCall> runningCalls =
                 calls.stream().filter(call -> !call.kind().retainsAllValues()).toList();
         List<SortKey> timeOrder = List.of(new SortKey(RandomRows.TIME, false, false), ORDER.getFirst());

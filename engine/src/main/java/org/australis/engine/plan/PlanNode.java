@@ -360,8 +360,8 @@ public sealed interface PlanNode {
         }
     }
 
-    /** Passes on the upsert log of a materialized view, and remembers the last result time of each key for lookups. It ends the last stage. */
-    record UpdateIndex(PlanNode input, List<Integer> keys) implements PlanNode {
+    /** Passes on the upsert log of a materialized view, and remembers the last result time of each key for {@code stateTtl}. It ends the last stage. */
+    record UpdateIndex(PlanNode input, List<Integer> keys, long stateTtl) implements PlanNode {
         @Override
         public Schema schema() {
             return input.schema();

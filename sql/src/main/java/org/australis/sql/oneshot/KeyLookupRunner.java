@@ -74,7 +74,7 @@ final class KeyLookupRunner {
         if (!over.keys().stream().allMatch(lookup::tryFixKey)) {
             return false;
         }
-        lookup.run(output);
+        lookup.run(log.stateTtl(), output);
         return true;
     }
 
@@ -107,7 +107,7 @@ final class KeyLookupRunner {
         return false;
     }
 
-    private void run(Consumer<Batch> output) {
+    private void run(long stateTtl, Consumer<Batch> output) {
         SelectInput input = runner.getExecution().getInput();
         org.australis.core.selection.Selection allRows = org.australis.core.selection.Selection.selectAll(log.schema());
         long frontier = input.getExtent(
@@ -129,7 +129,10 @@ final class KeyLookupRunner {
                     : findLastRow(List.of(compareTime(ScalarFunction.GREATER_OR_EQUAL, laterFrom)));
             if (lastRow.isEmpty() && skipped.from() != Timestamps.BEGINNING) {
                 lastRow = findLastRow(List.of(compareTime(ScalarFunction.EQUAL, skipped.from() - 1)));
-            }
+} else if (lastRow.isEmpty() && stateTtl != Timestamps.END) {
+// The index expires keys by its cursor, but a SELECT expires them by the log's last row, which can be earlier.
+lastRow = findLastRow(List.of(compareTime(ScalarFunction.LESS, Timestamps.subtract(skipped.to(), stateTtl))));
+}
         }
         if (!lastRow.isEmpty()) {
             Batch ranked = BatchChunks.extendRows(lastRow, List.of(Column.Longs.repeatValue(1, 1)), 0);

@@ -89,7 +89,7 @@ final class PlanNodes {
                 new PlanNode.RunningAggregate(input, aggregate.keys(), aggregate.calls(), aggregate.stateTtl());
             case PlanNode.RunningTopN topN ->
                 new PlanNode.RunningTopN(input, topN.keys(), topN.order(), topN.limit(), topN.stateTtl());
-            case PlanNode.UpdateIndex index -> new PlanNode.UpdateIndex(input, index.keys());
+            case PlanNode.UpdateIndex index -> new PlanNode.UpdateIndex(input, index.keys(), index.stateTtl());
             case PlanNode.StartFilter _ -> new PlanNode.StartFilter(input);
             case PlanNode.IntervalJoin join ->
                 new PlanNode.IntervalJoin(

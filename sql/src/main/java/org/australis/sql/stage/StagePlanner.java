@@ -39,7 +39,7 @@ public final class StagePlanner {
             QueryPlan.Stage stage = planner.stages.removeLast();
             planner.stages.add(new QueryPlan.Stage(
                     stage.inputs(),
-                    new PlanNode.UpdateIndex(stage.root(), log.keyColumns()),
+                    new PlanNode.UpdateIndex(stage.root(), log.keyColumns(), log.stateTtl()),
                     1,
                     Timestamps.END,
                     stage.outputKeys()));
