@@ -32,7 +32,8 @@ final class UpdateIndexOperator implements Operator {
                                 listKeyColumns(node),
                                 -1,
                                 1,
-                                node.stateTtl()), StoreFiles.allowsFiles(node.stateTtl()) ? files : null));
+                                node.stateTtl()),
+                        StoreFiles.allowsFiles(node.stateTtl()) ? files : null));
     }
 
     private UpdateIndexOperator(PlanNode.UpdateIndex node, KeyedStore store) {

@@ -12,6 +12,7 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.Projection;
 import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.plan.Ranking;
 import org.australis.engine.plan.ScalarFunction;
 import org.australis.engine.plan.UpsertLog;
@@ -59,9 +60,11 @@ final class KeyLookupRunner {
             return false;
         }
         String name = RecordTable.findQueryName(table.name());
-        UpsertLog log = name == null
-                ? null
-                : Objects.requireNonNull(catalog.findRecord(name)).plan().upsertLog();
+        if (name == null) {
+            return false;
+        }
+        QueryPlan plan = Objects.requireNonNull(catalog.findRecord(name)).plan();
+        UpsertLog log = plan.upsertLog();
         List<Expression> columns = Expressions.referenceColumns(table.schema());
         if (log == null
                 || !over.keys().equals(Lists.map(log.keyColumns(), columns::get))
@@ -74,7 +77,7 @@ final class KeyLookupRunner {
         if (!over.keys().stream().allMatch(lookup::tryFixKey)) {
             return false;
         }
-        lookup.run(log.stateTtl(), output);
+        lookup.run(Objects.requireNonNullElse(plan.stateTtl(), Timestamps.END), output);
         return true;
     }
 
@@ -129,10 +132,17 @@ final class KeyLookupRunner {
                     : findLastRow(List.of(compareTime(ScalarFunction.GREATER_OR_EQUAL, laterFrom)));
             if (lastRow.isEmpty() && skipped.from() != Timestamps.BEGINNING) {
                 lastRow = findLastRow(List.of(compareTime(ScalarFunction.EQUAL, skipped.from() - 1)));
-} else if (lastRow.isEmpty() && stateTtl != Timestamps.END) {
-// The index expires keys by its cursor, but a SELECT expires them by the log's last row, which can be earlier.
-lastRow = findLastRow(List.of(compareTime(ScalarFunction.LESS, Timestamps.subtract(skipped.to(), stateTtl))));
-}
+            } else if (lastRow.isEmpty() && stateTtl != Timestamps.END) {
+                // The index expires keys by its cursor, but a SELECT expires them by the log's last row, which can be
+                // earlier.
+                long expiryTime = Timestamps.subtract(skipped.to(), stateTtl);
+                if (expiryTime != Timestamps.BEGINNING) {
+                    lastRow = findLastRow(
+                            expiryTime == Timestamps.END
+                                    ? List.of()
+                                    : List.of(compareTime(ScalarFunction.LESS, expiryTime)));
+                }
+            }
         }
         if (!lastRow.isEmpty()) {
             Batch ranked = BatchChunks.extendRows(lastRow, List.of(Column.Longs.repeatValue(1, 1)), 0);

@@ -54,7 +54,7 @@ public interface SelectInput {
 
     /**
      * Returns a span in which the log of a materialized view has no row of {@code key}, or null if none is known. It begins directly after a row
-     * of that key, or at {@code Timestamps.BEGINNING}.
+     * of that key, or at {@code Timestamps.BEGINNING}; only then can it have rows that are more than the view's state_ttl before its end.
      */
     default @Nullable Span findSpanWithoutKey(TableDefinition log, Batch key) {
         return null;

@@ -2,6 +2,7 @@ package org.australis.sql.stage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
@@ -39,7 +40,10 @@ public final class StagePlanner {
             QueryPlan.Stage stage = planner.stages.removeLast();
             planner.stages.add(new QueryPlan.Stage(
                     stage.inputs(),
-                    new PlanNode.UpdateIndex(stage.root(), log.keyColumns(), log.stateTtl()),
+                    new PlanNode.UpdateIndex(
+                            stage.root(),
+                            log.keyColumns(),
+                            Objects.requireNonNullElse(options.stateTtl(), Timestamps.END)),
                     1,
                     Timestamps.END,
                     stage.outputKeys()));
