@@ -1,6 +1,7 @@
 """Client of Australis, the replicated continuous SQL engine. Begin with `connect`."""
 
 from australis._client import Client, connect
+from australis._current_rows import CurrentRows
 from australis._errors import AustralisError
 from australis._events import Alert, Event, MissingInput, Row, Stable, Status, Tentative, Undo, Version
 from australis._schema import Column, KeyTolerance, QueryDescription, TableDescription
@@ -12,6 +13,7 @@ __all__ = [
     "AustralisError",
     "Client",
     "Column",
+    "CurrentRows",
     "Event",
     "KeyTolerance",
     "MissingInput",

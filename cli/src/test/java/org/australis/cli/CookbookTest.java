@@ -90,9 +90,15 @@ class CookbookTest {
             repeater_activity ==> 12:00:50Z,2,40 12:30:00Z,3,1750 13:10:00Z,2,2400
             changing_catalogue ==> 12:00:30Z,north,pulsar-1 12:00:30.005Z,south,pulsar-1 13:10:00Z,north,repeater-1 13:10:00.010Z,south,repeater-1
             injection_audit ==> 1,north,0.9 2,south,
+            classifier ==> 12:00:10Z,25.0 12:00:40.003Z,18.0 12:00:50Z,15.0 13:10:00Z,20.0
             """)
     void recipeHasTheExpectedRows(String query, String expectedRows) throws IOException {
         assertThat(String.join(" ", readRows(query))).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void objectTableCountsTheRepeats() throws IOException {
+        assertThat(readRows("object_table")).hasSize(6).last().asString().endsWith(",12:00:10Z,4,25.0");
     }
 
     @Test
