@@ -87,6 +87,16 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
                     "Give every query a chain in these regions, and a site_cluster query also in its own. Default: the cluster chooses.")
     List<String> queryRegions = new ArrayList<>();
 
+    @Option(
+            names = "--subscriber-regions",
+            paramLabel = "main|all",
+            description =
+                    "Where each query has a subscriber. Default: main, which is r01, the opposite region and that of a site_cluster query.")
+    RunOptions.SubscriberRegions subscriberRegions = RunOptions.SubscriberRegions.MAIN;
+
+    @Option(names = "--no-fallback", description = "Create the queries with fallback = 'off'.")
+    boolean disablesFallback;
+
     @Mixin
     NodeProcessOptions processOptions = new NodeProcessOptions();
 
@@ -143,6 +153,14 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
             description = "The retention of the tables, to fit a small disk.")
     @Nullable
     Duration retention;
+
+    @Option(
+            names = "--churn",
+            paramLabel = "DURATION",
+            converter = Converters.SecondsConverter.class,
+            description = "Create or drop a further query at this interval, and verify each over its own life.")
+    @Nullable
+    Duration churnInterval;
 
     @Option(names = "--report", paramLabel = "FILE", description = "Also write the figures to this file, as JSON.")
     @Nullable
@@ -333,13 +351,16 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
                 processOptions.createClusterOptions(regionCount, regionNodeCount, WanProfile.RING),
                 SkyWatchWorkload.listQueries(regionCount, workload.queryPattern, workload.queryCount).stream()
                         .map(query -> SkyWatchWorkload.placeChains(query, queryRegions))
+                        .map(query -> disablesFallback ? query.disableFallback() : query)
                         .toList(),
+                subscriberRegions,
                 ramp,
                 warmup,
                 faultDuration != null ? faultDuration : scenario.getDefaultFaultDuration(),
                 restartNodes,
                 recoveryTimeout,
-                retention);
+                retention,
+                churnInterval);
     }
 
     /** The option that divides a step among hosts, as a mixin. */

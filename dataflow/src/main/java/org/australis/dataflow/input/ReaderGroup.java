@@ -1,10 +1,13 @@
 package org.australis.dataflow.input;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Span;
@@ -36,7 +39,8 @@ final class ReaderGroup implements PartitionReader.Listener {
     private final StreamSet streams = new StreamSet();
     private final StreamSet rejectedStreams = new StreamSet();
     private final StallClassifier stallClassifier;
-    private final List<ScanReader.Listener> listeners = new ArrayList<>();
+    private final ReaderCohorts cohorts;
+    private final Set<ScanReader.Listener> listeners = new LinkedHashSet<>();
 
     /** Those that have yet to get the recent spans. */
     private final List<ScanReader.Listener> newListeners = new ArrayList<>();
@@ -60,6 +64,7 @@ final class ReaderGroup implements PartitionReader.Listener {
     ReaderGroup(Endpoint endpoint, ScanScope scope, Map<PartitionInput, StreamSet> streamsByPartition) {
         this.endpoint = endpoint;
         this.scope = scope;
+        cohorts = new ReaderCohorts(endpoint, this);
         Clock clock = endpoint.environment().clock();
         streamsByPartition.forEach((input, partitionStreams) -> {
             streams.or(partitionStreams);
@@ -102,6 +107,20 @@ final class ReaderGroup implements PartitionReader.Listener {
         newListeners.add(listener);
         hasChanged = true;
         nextReportNanos = Long.MIN_VALUE;
+    }
+
+    ReaderCohorts getCohorts() {
+        return cohorts;
+    }
+
+    /** Adds a listener that has had the spans up to the last report. */
+    void attachListener(ScanReader.Listener listener) {
+        listeners.add(listener);
+    }
+
+    /** Removes a listener that has had the spans up to the last report, or returns false. The group stays open. */
+    boolean detachListener(ScanReader.Listener listener) {
+        return listeners.remove(listener);
     }
 
     /** Returns whether that was the last listener, which closes the group. */
@@ -208,7 +227,7 @@ final class ReaderGroup implements PartitionReader.Listener {
         return Math.max(minVersion, oldestVersion);
     }
 
-    private void reportLiveSpans(List<ScanReader.Listener> receivers) {
+    private void reportLiveSpans(Collection<ScanReader.Listener> receivers) {
         unreportedSpans.forEach((span, parts) -> {
             for (LiveSpan part : parts) {
                 for (ScanReader.Listener receiver : receivers) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogKind;
@@ -105,6 +106,16 @@ public final class HeadFixture implements StageOutput {
         @Override
         public long estimateAddedBytes(long baseVersion) {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public <T> List<T> list(CatalogKind<T> kind, String namePrefix) {
+            return List.of();
+        }
+
+        @Override
+        public <T, R> R deriveValue(CatalogKind<T> kind, String name, Object key, Function<T, R> function) {
+            return function.apply(get(kind, name));
         }
 
         @Override

@@ -11,8 +11,10 @@ import org.australis.core.AustralisException;
 import org.australis.lab.cluster.LocalCluster;
 import org.australis.lab.skywatch.check.SubscriptionHistory;
 import org.australis.lab.skywatch.report.BenchmarkReport;
+import org.australis.lab.skywatch.report.ChurnFindings;
 import org.australis.lab.skywatch.report.RunVerifier;
 import org.australis.lab.skywatch.run.BenchmarkRun;
+import org.australis.lab.skywatch.run.ChurnRecord;
 import org.australis.lab.skywatch.run.DiskStall;
 import org.australis.lab.skywatch.run.RunListener;
 import org.australis.lab.skywatch.run.RunOptions;
@@ -44,16 +46,21 @@ public record SkyWatchBenchmark(
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         RunRecord run;
         List<SubscriptionHistory> subscriptions;
+        ChurnRecord churn;
         try {
             BenchmarkRun benchmarkRun = new BenchmarkRun(cluster, options, listener, outputDirectory);
             run = benchmarkRun.executeRun();
             subscriptions = benchmarkRun.listSubscriptions();
+            churn = benchmarkRun.getChurnRecord();
         } finally {
             stopCluster(cluster);
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
         }
         listener.onPhase(RunListener.Phase.VERIFYING);
-        return new RunVerifier(run, subscriptions, unmeasuredDuration).verifyRun(outputDirectory, listener::onProgress);
+        BenchmarkReport report = new RunVerifier(run, subscriptions, unmeasuredDuration)
+                .verifyRun(outputDirectory, listener::onProgress);
+        ChurnFindings.verifyRecord(churn, run.input(), run.outage()).addToReport(report);
+        return report;
     }
 
     private synchronized void stopCluster(LocalCluster cluster) {

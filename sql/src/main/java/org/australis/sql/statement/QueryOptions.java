@@ -11,8 +11,12 @@ import java.util.stream.Stream;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.KeyTolerance;
 import org.australis.core.schema.Schema;
+<<<<<<< HEAD
 import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.plan.UpsertLog;
+=======
+import org.australis.engine.plan.FallbackMode;
+>>>>>>> main
 import org.australis.sql.syntax.Position;
 
 /**
@@ -34,6 +38,7 @@ public record QueryOptions(
         OptionalLong boundary,
         List<String> keyTerms,
         long retentionNanos,
+        FallbackMode fallback,
         Position keyPosition,
         Map<String, String> declaredOptions) {
     /** Returns the indexes of the key columns in the result of {@code plan}. A materialized view has its own. */

@@ -13,6 +13,11 @@ import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.time.Timestamps;
+<<<<<<< HEAD
+=======
+import org.australis.engine.plan.FallbackMode;
+import org.australis.engine.plan.Placement;
+>>>>>>> main
 import org.australis.sql.statement.Statement.OnExisting;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
@@ -40,8 +45,12 @@ public final class StatementParser {
             "key",
             "retention",
             "boundary",
+<<<<<<< HEAD
             "state_ttl",
             "emit_interval");
+=======
+            "fallback");
+>>>>>>> main
 
     private final TokenCursor cursor;
 
@@ -224,6 +233,7 @@ public final class StatementParser {
                 options.findTimestamp("boundary"),
                 options.getList("key"),
                 options.getLimit("retention"),
+                options.getChoice("fallback", List.of(FallbackMode.values())),
                 key == null ? position : key.position(),
                 options.getTexts());
     }

@@ -20,6 +20,7 @@ import org.australis.lab.skywatch.reference.OracleCheck;
 import org.australis.lab.skywatch.reference.ReferenceResults;
 import org.australis.lab.skywatch.reference.SkyWatchInput;
 import org.australis.lab.skywatch.report.BenchmarkReport;
+import org.australis.lab.skywatch.report.ChurnFindings;
 import org.australis.lab.skywatch.report.Findings;
 import org.australis.lab.skywatch.report.ReportBuilder;
 import org.australis.lab.skywatch.report.RunVerifier;
@@ -56,6 +57,7 @@ public final class DeployedBenchmark {
             RunRecord.Resources resources,
             List<String> exitedNodes,
             Findings findings,
+            ChurnFindings churn,
             Map<String, Long> digestsByQuery) {}
 
     /** The comparison of some queries with DuckDB. The digests are those of the in-process results. */
@@ -94,7 +96,7 @@ public final class DeployedBenchmark {
                 outputDirectory,
                 String.format(
                         Locale.ROOT,
-                        "%s, seed %d, rate %d, %d streams per site, %s boundaries, %d regions, %d queries (%08x), start %d, ramp %s, warm-up %s, fault %s, load %d s",
+                        "%s, seed %d, rate %d, %d streams per site, %s boundaries, %d regions, %d queries (%08x), subscriber regions %s, start %d, ramp %s, warm-up %s, fault %s, load %d s",
                         options.scenario().formatName(),
                         options.seed(),
                         options.rate(),
@@ -106,6 +108,7 @@ public final class DeployedBenchmark {
                                 .map(SkyWatchQuery::sql)
                                 .toList()
                                 .hashCode(),
+                        options.subscriberRegions(),
                         startSeconds,
                         options.ramp(),
                         options.warmup(),
@@ -163,6 +166,7 @@ public final class DeployedBenchmark {
                 run.resources(),
                 run.exitedNodes(),
                 verifier.checkSubscriptions(references),
+                ChurnFindings.verifyRecord(record.churn(), input, run.outage()),
                 references.computeDigests());
         listener.onProgress("wrote " + files.writeFile(VERIFIED_PREFIX + name, verified));
     }
@@ -194,7 +198,10 @@ public final class DeployedBenchmark {
                 parts.stream().flatMap(part -> part.exitedNodes().stream()).toList());
         Findings findings =
                 Findings.merge(input, parts.stream().map(VerifiedPart::findings).toList());
-        return new ReportBuilder(run, findings).buildReport(listOracleFailures(parts), outputDirectory);
+        BenchmarkReport report =
+                new ReportBuilder(run, findings).buildReport(listOracleFailures(parts), outputDirectory);
+        parts.forEach(part -> part.churn().addToReport(report));
+        return report;
     }
 
     private void requireCompleteParts(List<VerifiedPart> parts) {

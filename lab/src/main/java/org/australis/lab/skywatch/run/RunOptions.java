@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param restartNodes the nodes of {@link Scenario#RESTARTS}, or none for one node of each role
  * @param recoveryTimeout how long the load continues after the fault while a query is not stable and current
  * @param retention the retention of the tables, or null for the default
+ * @param churnInterval how often a further query is created or dropped, or null for never
  */
 public record RunOptions(
         Scenario scenario,
@@ -32,15 +33,24 @@ public record RunOptions(
         Boundaries boundaries,
         LocalClusterOptions cluster,
         List<SkyWatchQuery> queries,
+        SubscriberRegions subscriberRegions,
         Duration ramp,
         Duration warmup,
         Duration faultDuration,
         List<String> restartNodes,
         Duration recoveryTimeout,
-        @Nullable Duration retention) {
+        @Nullable Duration retention,
+        @Nullable Duration churnInterval) {
     private static final int MAX_RATE = 20_000_000;
     private static final int IN_FLIGHT_TICKS = 2;
     private static final int MAX_BEAMS_PER_SITE = 1000;
+
+    /** Where each query has a subscriber. */
+    public enum SubscriberRegions {
+        /** In two opposite regions, and a {@code site_cluster} query also in its own. */
+        MAIN,
+        ALL
+    }
 
     public RunOptions {
         if (rate < 1 || rate > MAX_RATE) {
@@ -65,6 +75,9 @@ public record RunOptions(
             throw AustralisException.invalid(
                     "scenario cpu-throttle needs a warm-up of at least 1 s, in which it measures the healthy CPU time");
         }
+        if (churnInterval != null && !churnInterval.isPositive()) {
+            throw AustralisException.invalid("the churn interval is 0; expected a positive duration, such as 2s");
+        }
         if (!restartNodes.isEmpty() && scenario != Scenario.RESTARTS) {
             throw AustralisException.invalid("nodes to restart were named, but the scenario is " + scenario.formatName()
                     + " instead of " + Scenario.RESTARTS.formatName());
@@ -73,8 +86,9 @@ public record RunOptions(
 
     public List<SkyWatchQuery> listSubscribedQueries(int regionIndex) {
         return queries.stream()
-                .filter(query -> SkyWatchWorkload.listSubscriberRegions(query, cluster.regionCount())
-                        .contains(regionIndex))
+                .filter(query -> subscriberRegions == SubscriberRegions.ALL
+                        || SkyWatchWorkload.listSubscriberRegions(query, cluster.regionCount())
+                                .contains(regionIndex))
                 .toList();
     }
 

@@ -265,11 +265,13 @@ class RunVerifierTest {
                 Boundaries.ALIGNED,
                 cluster,
                 List.of(query),
+                RunOptions.SubscriberRegions.MAIN,
                 Duration.ZERO,
                 Duration.ofSeconds(10),
                 Duration.ofSeconds(5),
                 List.of(),
                 Duration.ZERO,
+                null,
                 null);
         Span faultSpan = scenario == Scenario.HEALTHY
                 ? new Span(INPUT.getEndTime(), INPUT.getEndTime())
