@@ -1,13 +1,12 @@
 package org.australis.client;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.Schema;
@@ -60,8 +59,10 @@ public final class CurrentRows {
 
     /** Returns the current row of a key, or null. Each value must have the Java type of its column. */
     public @Nullable List<@Nullable Object> findRow(@Nullable Object... keyValues) {
-        List<@Nullable Object> key =
-                Arrays.stream(keyValues).map(CurrentRows::normalizeValue).toList();
+        List<@Nullable Object> key = new ArrayList<>();
+        for (Object value : keyValues) {
+            key.add(normalizeValue(value));
+        }
         NavigableMap<Long, List<@Nullable Object>> rowsByTime = tentativeRows.get(key);
         return rowsByTime == null ? stableRows.get(key) : rowsByTime.lastEntry().getValue();
     }
@@ -75,16 +76,19 @@ public final class CurrentRows {
     }
 
     private List<@Nullable Object> readRow(Batch rows, int index) {
-        return IntStream.range(0, schema.size())
-                .mapToObj(column -> Values.readObject(rows.getColumn(column), index, schema.getType(column)))
-                .toList();
+        List<@Nullable Object> row = new ArrayList<>(schema.size());
+        for (int column = 0; column < schema.size(); column++) {
+            row.add(Values.readObject(rows.getColumn(column), index, schema.getType(column)));
+        }
+        return row;
     }
 
     private List<@Nullable Object> extractKey(List<@Nullable Object> row) {
-        return keyColumns.stream()
-                .map(row::get)
-                .map(CurrentRows::normalizeValue)
-                .toList();
+        List<@Nullable Object> key = new ArrayList<>(keyColumns.size());
+        for (int column : keyColumns) {
+            key.add(normalizeValue(row.get(column)));
+        }
+        return key;
     }
 
     /** Returns a value that is equal for the values that GROUP BY takes as equal, such as both zeros. */

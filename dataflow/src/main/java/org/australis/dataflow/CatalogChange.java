@@ -10,6 +10,7 @@ import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.ReleasedNameEntry;
+import org.australis.catalog.metadata.RoutineEntry;
 import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.catalog.metadata.ViewEntry;
@@ -27,6 +28,7 @@ record CatalogChange(boolean isGlobal, List<QueryEntry> previousEntries, List<Qu
                     PlanCheckEntry.KIND,
                     QueryIdentityEntry.KIND,
                     ReleasedNameEntry.KIND,
+                    RoutineEntry.KIND,
                     SchemaEntry.KIND,
                     TrimLimitEntry.KIND,
                     ViewEntry.KIND)

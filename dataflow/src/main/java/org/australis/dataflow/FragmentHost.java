@@ -144,7 +144,6 @@ public final class FragmentHost {
         endpoint.rpc()
                 .register(
                         OpenSessions.LIST_OPEN_SESSIONS, id -> CompletableFuture.completedFuture(listOpenSessions(id)));
-<<<<<<< HEAD
         endpoint.rpc()
                 .register(
                         LastUpdate.FIND_LAST_UPDATE,
@@ -152,10 +151,7 @@ public final class FragmentHost {
                                 findReplica(new FragmentId(request.queryId(), request.stage(), 0)),
                                 request,
                                 scheduler));
-        catalog.addListener(this::applyCatalog);
-=======
         catalog.addListener(_ -> applyCatalog(catalog.getSnapshot()));
->>>>>>> main
         applyCatalog(catalog.getSnapshot());
         frontiers.synchronizeCatalog(catalog);
         DigestExchange digests = new DigestExchange(endpoint, replicas);

@@ -1,7 +1,5 @@
 package org.australis.dataflow.fallback;
 
-import java.sql.Connection;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -23,20 +23,14 @@ final class CatalogLimits {
     private record CountLimit(int maxCount, String subject) {}
 
     private static final Map<CatalogKind<?>, CountLimit> COUNT_LIMITS = Map.of(
-<<<<<<< HEAD
-            QueryEntry.KIND,
-            new CountLimit(5_000, "queries, including replaced versions and those dropped without PURGE"),
-            TableEntry.KIND,
-            new CountLimit(2_000, "tables"),
             RoutineEntry.KIND,
             new CountLimit(2_000, "functions and models"),
+            QueryEntry.KIND,
+            new CountLimit(MAX_QUERY_COUNT, "queries, including those dropped without PURGE"),
+            TableEntry.KIND,
+            new CountLimit(2_000, "tables"),
             ViewEntry.KIND,
-            new CountLimit(2_000, "views"));
-=======
-            QueryEntry.KIND, new CountLimit(MAX_QUERY_COUNT, "queries, including those dropped without PURGE"),
-            TableEntry.KIND, new CountLimit(2_000, "tables"),
-            ViewEntry.KIND, new CountLimit(MAX_QUERY_COUNT, "views"));
->>>>>>> main
+            new CountLimit(MAX_QUERY_COUNT, "views"));
 
     private CatalogLimits() {}
 

@@ -11,12 +11,9 @@ import java.util.stream.Stream;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.KeyTolerance;
 import org.australis.core.schema.Schema;
-<<<<<<< HEAD
+import org.australis.engine.plan.FallbackMode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.plan.UpsertLog;
-=======
-import org.australis.engine.plan.FallbackMode;
->>>>>>> main
 import org.australis.sql.syntax.Position;
 
 /**

@@ -13,11 +13,7 @@ import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.time.Timestamps;
-<<<<<<< HEAD
-=======
 import org.australis.engine.plan.FallbackMode;
-import org.australis.engine.plan.Placement;
->>>>>>> main
 import org.australis.sql.statement.Statement.OnExisting;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
@@ -45,12 +41,9 @@ public final class StatementParser {
             "key",
             "retention",
             "boundary",
-<<<<<<< HEAD
+            "fallback",
             "state_ttl",
             "emit_interval");
-=======
-            "fallback");
->>>>>>> main
 
     private final TokenCursor cursor;
 

@@ -1,7 +1,5 @@
 package org.australis.lab.skywatch.run;
 
-import org.australis.core.AustralisException.Code;
-
 import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;
