@@ -88,6 +88,9 @@ final class SoakCommand implements Callable<Integer> {
                     "Draw only chains of up to eight stages, whose rows show whether they are true for some input.")
     boolean drawsChains;
 
+    @Option(names = "--views", description = "Draw only materialized views, and frames and joins without a time bound.")
+    boolean drawsViews;
+
     @Option(
             names = "--backups",
             description =
@@ -135,6 +138,11 @@ final class SoakCommand implements Callable<Integer> {
                     (drawsBackups ? "--backups" : "--independent-boundaries")
                             + " cannot be combined with --streams, --lifecycle or --overload");
         }
+        if (drawsViews && (drawsChains || changesStreams || runsLifecycle || utilizationPercent != null)) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--views cannot be combined with --chains, --streams, --lifecycle or --overload");
+        }
         if (utilizationPercent != null) {
             validateOverloadOptions(utilizationPercent);
         } else if (spec.commandLine().getParseResult().hasMatchedOption("--triggers")) {
@@ -173,6 +181,9 @@ final class SoakCommand implements Callable<Integer> {
             return new OverloadSimulation(seed, utilizationPercent, triggers, output::println);
         }
         RandomSimulation simulation = new RandomSimulation(seed, faultKinds, !usesDefaultCapacities, drawsChains);
+        if (drawsViews) {
+            simulation.enableViews();
+        }
         if (hasIndependentBoundaries) {
             simulation.enableIndependentBoundaries();
         }

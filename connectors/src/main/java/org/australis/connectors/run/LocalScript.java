@@ -71,6 +71,12 @@ public final class LocalScript {
                     throw drop.position().createError("there is no query '" + drop.name() + "'");
                 }
             }
+            case Statement.CreateRoutine routine -> catalog.addRoutine(routine);
+            case Statement.DropRoutine drop -> {
+                if (!drop.ifExists() || catalog.findRoutine(drop.name()) != null) {
+                    throw drop.position().createError("run cannot drop '" + drop.name() + "'; remove the statement");
+                }
+            }
             case Statement.DropTable drop -> requireNothingToDrop(drop, drop.name(), drop.ifExists());
             case Statement.DropView drop -> requireNothingToDrop(drop, drop.name(), drop.ifExists());
             case Statement.AlterStream _,
@@ -107,7 +113,7 @@ public final class LocalScript {
         }
         QueryPlan plan =
                 QueryPlanner.plan(query.select(), catalog, query.options().plannerOptions());
-        query.options().resolveKeyColumns(plan.schema());
+        query.options().resolveKeyColumns(plan);
         queries.put(
                 query.name(),
                 new Query(query.name(), plan, resolveStart(query.options().start())));

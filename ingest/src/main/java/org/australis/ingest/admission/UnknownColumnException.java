@@ -1,6 +1,7 @@
 package org.australis.ingest.admission;
 
 import org.australis.core.AustralisException;
+import org.australis.core.AustralisException.Code;
 
 /** The rows of a segment have more columns than their table in this node's copy of the catalog. */
 final class UnknownColumnException extends AustralisException {
