@@ -1,5 +1,11 @@
 package org.australis.cli;
 
+import java.nio.charset.StandardCharsets;
+import org.australis.core.schema.DataType;
+import java.io.OutputStreamWriter;
+import java.io.ByteArrayOutputStream;
+import org.australis.core.batch.Column;
+
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
 import java.io.Flushable;
@@ -37,13 +43,28 @@ final class CsvWriter implements Flushable {
         return fields;
     }
 
+    /** Returns the records of {@code batches} in UTF-8. */
+    static byte[] encodeRows(Schema schema, List<Batch> batches) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        CsvWriter csv = new CsvWriter(new OutputStreamWriter(bytes, StandardCharsets.UTF_8));
+        for (Batch rows : batches) {
+            csv.writeRows(schema, rows);
+        }
+        csv.flush();
+        return bytes.toByteArray();
+    }
+
     void writeHeader(Schema schema) throws IOException {
         writeRecord(schema.fields().stream().map(Field::name).toList());
     }
 
     void writeRows(Schema schema, Batch rows) throws IOException {
         for (int row = 0; row < rows.rowCount(); row++) {
-            writeRecord(formatRow(schema, rows, row));
+            generator.writeStartArray();
+            for (int column = 0; column < schema.size(); column++) {
+                writeValue(schema.getType(column), rows.getColumn(column), row);
+            }
+            generator.writeEndArray();
         }
     }
 
@@ -51,13 +72,32 @@ final class CsvWriter implements Flushable {
     void writeRecord(List<? extends @Nullable String> fields) throws IOException {
         generator.writeStartArray();
         for (String field : fields) {
-            if (field == null || field.isEmpty()) {
-                generator.writeRawValue(field == null ? "" : "\"\"");
-            } else {
-                writeText(FORMULA.matcher(field).lookingAt() ? "'" + field : field);
-            }
+            writeField(field);
         }
         generator.writeEndArray();
+    }
+
+    /** Has the effect of {@link #writeField} with the value's text. Only text can need quotes or be a formula. */
+    private void writeValue(DataType type, Column column, int row) throws IOException {
+        if (column.isNull(row)) {
+            writeField(null);
+            return;
+        }
+        switch (type.kind()) {
+            case INT -> generator.writeNumber(((Column.Ints) column).values()[row]);
+            case BIGINT -> generator.writeNumber(((Column.Longs) column).values()[row]);
+            case BOOLEAN, DECIMAL, DOUBLE, REAL, TIMESTAMP -> generator.writeRawValue(Values.formatText(column, row, type));
+            default -> writeField(Values.formatText(column, row, type));
+        }
+    }
+
+    private void writeField(@Nullable String field) throws IOException {
+        if (field == null || field.isEmpty()) {
+            generator.writeRawValue(field == null ? "" : "\"\"");
+        } else {
+            boolean isFormula = !Character.isLetterOrDigit(field.charAt(0)) && FORMULA.matcher(field).lookingAt();
+            writeText(isFormula ? "'" + field : field);
+        }
     }
 
     private void writeText(String text) throws IOException {

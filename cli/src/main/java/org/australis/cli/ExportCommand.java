@@ -1,5 +1,10 @@
 package org.australis.cli;
 
+import java.nio.charset.StandardCharsets;
+import java.io.OutputStreamWriter;
+import java.io.OutputStream;
+
+import org.australis.connectors.export.ParallelEncoder;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -38,7 +43,9 @@ import picocli.CommandLine.Spec;
         sortOptions = false,
         description = "Write a query's stable record to CSV or Parquet, and print its digest.")
 final class ExportCommand implements Callable<Integer> {
-    @Spec
+    private static final long CSV_GROUP_BYTES = 1 << 20;
+
+@Spec
     CommandSpec spec = CommandSpec.create();
 
     @Parameters(paramLabel = "QUERY", description = "The query's name.")
@@ -194,11 +201,16 @@ final class ExportCommand implements Callable<Integer> {
                 return stableRecord.readSpan(from, end, node, parquet);
             }
         }
-        try (Writer writer = Files.newBufferedWriter(file)) {
-            CsvWriter csv = new CsvWriter(writer);
-            csv.writeHeader(schema);
-            RecordDigest digest = stableRecord.readSpan(from, end, node, rows -> csv.writeRows(schema, rows));
-            csv.flush();
+        try (OutputStream stream = Files.newOutputStream(file)) {
+            CsvWriter header = new CsvWriter(new OutputStreamWriter(stream, StandardCharsets.UTF_8));
+            header.writeHeader(schema);
+            header.flush();
+            ParallelEncoder encoder = new ParallelEncoder(CSV_GROUP_BYTES, batches -> {
+                byte[] records = CsvWriter.encodeRows(schema, batches);
+                return () -> stream.write(records);
+            });
+            RecordDigest digest = stableRecord.readSpan(from, end, node, encoder);
+            encoder.flushRows();
             return digest;
         }
     }

@@ -137,6 +137,27 @@ class InputCasesTest {
                 .isEqualTo("-0.0000000000030 1234567890123456789012345.5000000000032");
     }
 
+    @Test
+    void exportedParquetKeepsTheRowsOfSeveralRowGroupsInOrder() throws Exception {
+        Schema schema = Schema.of(new Field("id", DataType.BIGINT), new Field("name", DataType.VARCHAR.withNullable(true)));
+        Path file = directory.resolve("record.parquet");
+        try (ParquetOutput output = new ParquetOutput(file, schema)) {
+            for (int first = 0; first < 200_000; first += 1000) {
+                BatchBuilder rows = new BatchBuilder(schema, 1000);
+                for (int id = first; id < first + 1000; id++) {
+                    rows.getColumn(0).appendLong(id);
+                    Values.appendConverted(rows.getColumn(1), id % 7 == 0 ? null : id + "x".repeat(300));
+                    rows.endRow(0);
+                }
+                output.writeRows(rows.build());
+            }
+        }
+        assertThat(DuckDb.executeSql("SELECT COUNT(*) FROM read_parquet('" + file + "', file_row_number = true)"
+                        + " WHERE id = file_row_number AND name IS NOT DISTINCT FROM IF(id % 7 = 0, NULL, id || repeat('x', 300))"))
+                .isEqualTo("200000");
+        assertThat(DuckDb.executeSql("SELECT num_row_groups > 2 FROM parquet_file_metadata('" + file + "')")).isEqualTo("true");
+    }
+
     private Path writeScript(String text) throws IOException {
         return Files.writeString(directory.resolve("script.sql"), text);
     }

@@ -1,5 +1,16 @@
 package org.australis.connectors.export;
 
+import org.apache.parquet.compression.CompressionCodecFactory.BytesInputCompressor;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.column.values.factory.DefaultV1ValuesWriterFactory;
+import org.apache.parquet.column.page.PageWriteStore;
+import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.column.ColumnWriteStore;
+import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
+import org.apache.parquet.hadoop.CodecFactory;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,58 +39,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes rows to a Parquet file with Zstandard compression. Timestamps and intervals are nanoseconds, so no digit is lost. */
 public final class ParquetOutput implements StableRecord.RowSink, Closeable {
+    private static final long ROW_GROUP_BYTES = 16 << 20;
+
     private final Schema schema;
     private final MessageType fileSchema;
-    private final ParquetWriter<Row> writer;
-
-    private record Row(Batch batch, int index) {}
-
-    private final class RowWriter extends WriteSupport<Row> {
-        private @Nullable RecordConsumer consumer;
-
-        @Override
-        @SuppressWarnings("deprecation") // The method is both deprecated and abstract.
-        public WriteContext init(Configuration configuration) {
-            return new WriteContext(fileSchema, Map.of());
-        }
-
-        @Override
-        public void prepareForWrite(RecordConsumer recordConsumer) {
-            consumer = recordConsumer;
-        }
-
-        @Override
-        public void write(Row row) {
-            RecordConsumer target = Objects.requireNonNull(consumer);
-            target.startMessage();
-            for (int column = 0; column < schema.size(); column++) {
-                Field field = schema.getField(column);
-                if (!row.batch().getColumn(column).isNull(row.index())) {
-                    target.startField(field.name(), column);
-                    writeValue(target, field.type().kind(), row.batch().getColumn(column), row.index());
-                    target.endField(field.name(), column);
-                }
-            }
-            target.endMessage();
-        }
-    }
-
-    private final class WriterBuilder extends ParquetWriter.Builder<Row, WriterBuilder> {
-        WriterBuilder(Path file) {
-            super(new LocalOutputFile(file));
-        }
-
-        @Override
-        protected WriterBuilder self() {
-            return this;
-        }
-
-        @Override
-        @SuppressWarnings("deprecation") // The method is both deprecated and abstract.
-        protected WriteSupport<Row> getWriteSupport(Configuration configuration) {
-            return new RowWriter();
-        }
-    }
+    private final ParquetFileWriter writer;
+    private final ParallelEncoder encoder;
 
     /** {@code file} must not exist. */
     public ParquetOutput(Path file, Schema schema) throws IOException {
@@ -87,21 +52,66 @@ public final class ParquetOutput implements StableRecord.RowSink, Closeable {
         fileSchema = new MessageType(
                 "australis",
                 schema.fields().stream().map(ParquetOutput::convertField).toList());
-        writer = new WriterBuilder(file)
-                .withCompressionCodec(CompressionCodecName.ZSTD)
-                .build();
+        writer = new ParquetFileWriter(
+                new LocalOutputFile(file), fileSchema, ParquetFileWriter.Mode.CREATE, ROW_GROUP_BYTES, 0, null,
+                ParquetProperties.builder().build());
+        writer.start();
+        encoder = new ParallelEncoder(ROW_GROUP_BYTES, this::encodeRowGroup);
     }
 
     @Override
     public void writeRows(Batch rows) throws IOException {
-        for (int row = 0; row < rows.rowCount(); row++) {
-            writer.write(new Row(rows, row));
-        }
+        encoder.writeRows(rows);
     }
 
     @Override
     public void close() throws IOException {
-        writer.close();
+        try (writer) {
+            encoder.flushRows();
+            writer.end(Map.of());
+        }
+    }
+
+    private ParallelEncoder.EncodedGroup encodeRowGroup(List<Batch> batches) {
+        // Neither the properties nor the codecs are thread-safe.
+        ParquetProperties properties = ParquetProperties.builder()
+                .withValuesWriterFactory(new DefaultV1ValuesWriterFactory())
+                .build();
+        CodecFactory codecs = new CodecFactory(new PlainParquetConfiguration(), properties.getPageSizeThreshold());
+        BytesInputCompressor compressor = codecs.getCompressor(CompressionCodecName.ZSTD);
+        ColumnChunkPageWriteStore pages = new ColumnChunkPageWriteStore(
+                compressor, fileSchema, properties.getAllocator(), properties.getColumnIndexTruncateLength());
+        try {
+            for (int column = 0; column < schema.size(); column++) {
+                encodeColumn(batches, column, properties, pages);
+            }
+        } finally {
+            codecs.release();
+        }
+        long rowCount = batches.stream().mapToLong(Batch::rowCount).sum();
+        return () -> {
+            try (pages) {
+                writer.startBlock(rowCount);
+                pages.flushToFileWriter(writer);
+                writer.endBlock();
+            }
+        };
+    }
+
+    private void encodeColumn(List<Batch> batches, int column, ParquetProperties properties, PageWriteStore pages) {
+        MessageType columnSchema = new MessageType(fileSchema.getName(), fileSchema.getType(column));
+        DataType.Kind kind = schema.getType(column).kind();
+        try (ColumnWriteStore store = properties.newColumnWriteStore(columnSchema, pages)) {
+            ColumnWriter target = store.getColumnWriter(columnSchema.getColumns().getFirst());
+            for (Batch rows : batches) {
+                Column values = rows.getColumn(column);
+                for (int row = 0; row < rows.rowCount(); row++) {
+                    writeValue(target, kind, values, row);
+                    store.endRecord();
+                }
+            }
+            store.flush();
+        }
     }
 
     private static Type convertField(Field field) {
@@ -127,20 +137,28 @@ public final class ParquetOutput implements StableRecord.RowSink, Closeable {
         return builder.named(field.name());
     }
 
-    private static void writeValue(RecordConsumer target, DataType.Kind kind, Column column, int row) {
-        switch (column) {
-            case Column.Ints ints when kind == DataType.Kind.BOOLEAN -> target.addBoolean(ints.values()[row] != 0);
-            case Column.Ints ints -> target.addInteger(ints.values()[row]);
-            case Column.Longs longs -> target.addLong(longs.values()[row]);
-            case Column.Doubles doubles
-            when kind == DataType.Kind.REAL -> target.addFloat((float) doubles.values()[row]);
-            case Column.Doubles doubles -> target.addDouble(doubles.values()[row]);
-            case Column.Bytes bytes
-            when kind == DataType.Kind.DECIMAL ->
-                target.addBinary(Binary.fromConstantByteArray(
-                        WideDecimals.copyTwosComplement(bytes.data(), bytes.offsets()[row])));
-            case Column.Bytes bytes ->
-                target.addBinary(Binary.fromReusedByteArray(bytes.data(), bytes.offsets()[row], bytes.getLength(row)));
+    /** The levels of repetition and definition are 0 and 1 for a value, and both 0 for NULL. */
+    private static void writeValue(ColumnWriter target, DataType.Kind kind, Column column, int row) {
+        if (column.isNull(row)) {
+            target.writeNull(0, 0);
+        } else if (column instanceof Column.Longs longs) {
+            target.write(longs.values()[row], 0, 1);
+        } else if (column instanceof Column.Ints ints && kind == DataType.Kind.BOOLEAN) {
+            target.write(ints.values()[row] != 0, 0, 1);
+        } else if (column instanceof Column.Ints ints) {
+            target.write(ints.values()[row], 0, 1);
+        } else if (column instanceof Column.Doubles doubles && kind == DataType.Kind.REAL) {
+            target.write((float) doubles.values()[row], 0, 1);
+        } else if (column instanceof Column.Doubles doubles) {
+            target.write(doubles.values()[row], 0, 1);
+        } else if (column instanceof Column.Bytes bytes) {
+            int offset = bytes.offsets()[row];
+            target.write(
+                    kind == DataType.Kind.DECIMAL
+                            ? Binary.fromConstantByteArray(WideDecimals.copyTwosComplement(bytes.data(), offset))
+                            : Binary.fromReusedByteArray(bytes.data(), offset, bytes.getLength(row)),
+                    0,
+                    1);
         }
     }
 }

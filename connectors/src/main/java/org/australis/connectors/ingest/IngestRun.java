@@ -37,6 +37,10 @@ final class IngestRun implements AutoCloseable {
     private static final long OUTCOME_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
     private static final long ADMISSION_TIMEOUT_NANOS = Timestamps.SECOND;
     private static final long SEGMENT_BYTES = 512 << 10;
+    
+    /** Each boundary syncs up to two state files, so a backlog gets several segments per boundary. */
+    private static final long BOUNDARY_INTERVAL_BYTES = Math.clamp(RowSorter.MAX_BYTES / 64, SEGMENT_BYTES, 8 << 20);
+
     private static final long MAX_UNDECLARED_GAP_NANOS = 60 * Timestamps.SECOND;
 
     private final IngestContext context;
@@ -224,7 +228,7 @@ final class IngestRun implements AutoCloseable {
         while (!hasEnded || sentBoundary < completeTime) {
             long pacedTime = computePacedTime(completeTime);
             long timeoutNanos = sendDeadlineNanos - System.nanoTime();
-            if (timeoutNanos <= 0 || heldRows.ownRows.getHeldBytes() - heldBytesAfterSend >= SEGMENT_BYTES) {
+            if (timeoutNanos <= 0 || heldRows.ownRows.getHeldBytes() - heldBytesAfterSend >= BOUNDARY_INTERVAL_BYTES) {
                 sendDeadlineNanos = System.nanoTime() + BOUNDARY_INTERVAL_NANOS;
                 long boundary = Math.min(completeTime, pacedTime);
                 InputCursor cursor = spool.getDurableCursor();

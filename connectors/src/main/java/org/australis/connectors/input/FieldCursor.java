@@ -23,6 +23,12 @@ final class FieldCursor implements CharSequence {
         lineEnd = end;
     }
 
+    /** Makes {@code bytes[start, end)} the current field. */
+    void selectRange(int start, int end) {
+        from = start;
+        to = end;
+    }
+
     /** Returns the next byte that is neither a space nor a tab. */
     byte findFirstVisibleByte() {
         return bytes[skipBlanks()];

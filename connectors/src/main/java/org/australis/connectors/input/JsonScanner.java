@@ -1,50 +1,37 @@
 package org.australis.connectors.input;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Scans JSON objects with one parser per block. It gives up on an array or object in a field that is read. */
+/** Scans one JSON object per line. It gives up on an array or object in a field that is read. */
 final class JsonScanner implements BlockScanner {
     private final JsonLinesFormat format;
     private final NullMarker nullMarker;
 
-    /** What the format says about one path, cached for a block. {@code prefix} begins the paths of its {@code children}. */
-    private record Member(int field, boolean isParent, String prefix, Map<String, Member> children) {}
+    /** What the format says about one path, cached for a block. Keys usually come in the order of the previous line. */
+    private final class Member {
+        final int field;
+        final boolean isParent;
+        final String childPrefix;
 
-    /** The result of scanning an object's members. */
-    private enum Outcome {
-        KNOWN_KEYS,
-        UNKNOWN_KEY,
-        UNSUPPORTED
-    }
+        /** The key as it was first spelled, with its quotes. */
+        final byte[] quotedKey;
 
-    /** The text of the parser's current token. */
-    private static final class TokenText implements CharSequence {
-        char[] characters = {};
-        int offset;
-        int length;
+        final Map<String, Member> childrenByKey = new HashMap<>();
 
-        @Override
-        public int length() {
-            return length;
-        }
+        @Nullable
+        Member firstChild;
 
-        @Override
-        public char charAt(int index) {
-            return characters[offset + index];
-        }
+        @Nullable
+        Member nextSibling;
 
-        @Override
-        public CharSequence subSequence(int start, int end) {
-            return toString().substring(start, end);
-        }
-
-        @Override
-        public String toString() {
-            return new String(characters, offset, length);
+        Member(@Nullable String path, byte[] quotedKey) {
+            field = path == null ? -1 : format.findField(path);
+            isParent = path == null || format.isParent(path);
+            childPrefix = path == null ? "" : path + ".";
+            this.quotedKey = quotedKey;
         }
     }
 
@@ -58,68 +45,91 @@ final class JsonScanner implements BlockScanner {
         if (!lines.isValidText()) {
             return false;
         }
-        Member root = new Member(-1, true, "", new HashMap<>());
-        TokenText text = new TokenText();
-        try (JsonParser parser = JsonLinesFormat.JSON.createParser(lines.bytes)) {
-            for (int line = 0; line < lines.size(); line++) {
-                if (parser.nextToken() != JsonToken.START_OBJECT
-                        || parser.currentTokenLocation().getByteOffset() < lines.getStart(line)
-                        || !scanObject(parser, root, text, assembler)
-                        || parser.currentTokenLocation().getByteOffset() >= lines.getEnd(line)) {
+        BlockScan scan = new BlockScan(new JsonCursor(lines.bytes), assembler);
+        for (int line = 0; line < lines.size(); line++) {
+            if (!scan.scanLine(lines.getStart(line), lines.getEnd(line))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private final class BlockScan {
+        private final JsonCursor cursor;
+        private final RowAssembler assembler;
+        private final Member root = new Member(null, new byte[0]);
+        private final boolean[] present = new boolean[format.getFieldNames().size()];
+        private boolean hasUnknownKey;
+
+        BlockScan(JsonCursor cursor, RowAssembler assembler) {
+            this.cursor = cursor;
+            this.assembler = assembler;
+        }
+
+        boolean scanLine(int start, int end) {
+            cursor.startLine(start, end);
+            Arrays.fill(present, false);
+            hasUnknownKey = false;
+            if (!cursor.acceptToken('{') || !scanMembers(root) || !cursor.isAtLineEnd()) {
+                return false;
+            }
+            for (int field = 0; field < present.length; field++) {
+                if (!present[field]) {
+                    assembler.appendText(field, null);
+                }
+            }
+            return !hasUnknownKey || format.findAbsentField(present) < 0;
+        }
+
+        /** Scans an object after its opening brace. */
+        private boolean scanMembers(Member object) {
+            if (cursor.acceptToken('}')) {
+                return true;
+            }
+            Member member = null;
+            do {
+                member = scanKey(object, member);
+                if (member == null || !cursor.acceptToken(':') || !scanValue(member)) {
                     return false;
                 }
-            }
-            return parser.nextToken() == null;
-        } catch (IOException malformedJson) {
-            return false;
+            } while (cursor.acceptToken(','));
+            return cursor.acceptToken('}');
         }
-    }
 
-    private boolean scanObject(JsonParser parser, Member root, TokenText text, RowAssembler assembler)
-            throws IOException {
-        boolean[] present = new boolean[format.getFieldNames().size()];
-        Outcome outcome = scanMembers(parser, root, present, text, assembler);
-        for (int field = 0; field < present.length; field++) {
-            if (!present[field]) {
-                assembler.appendText(field, null);
+        private @Nullable Member scanKey(Member object, @Nullable Member previous) {
+            Member predicted = previous == null ? object.firstChild : previous.nextSibling;
+            if (predicted != null && cursor.acceptToken(predicted.quotedKey)) {
+                return predicted;
             }
-        }
-        return outcome == Outcome.KNOWN_KEYS || (outcome == Outcome.UNKNOWN_KEY && format.findAbsentField(present) < 0);
-    }
-
-    private Outcome scanMembers(
-            JsonParser parser, Member object, boolean[] present, TokenText text, RowAssembler assembler)
-            throws IOException {
-        Outcome outcome = Outcome.KNOWN_KEYS;
-        for (String key; (key = parser.nextFieldName()) != null; ) {
-            Member member = object.children().get(key);
-            if (member == null) {
-                String path = object.prefix() + key;
-                member = new Member(format.findField(path), format.isParent(path), path + ".", new HashMap<>());
-                object.children().put(key, member);
+            if (!cursor.advanceKey()) {
+                return null;
             }
-            int field = member.field();
-            JsonToken token = parser.nextToken();
-            if (field < 0 && member.isParent() && token == JsonToken.START_OBJECT) {
-                Outcome nested = scanMembers(parser, member, present, text, assembler);
-                if (nested == Outcome.UNSUPPORTED) {
-                    return nested;
-                }
-                outcome = nested == Outcome.UNKNOWN_KEY ? nested : outcome;
-            } else if (field < 0 && !(member.isParent() && token == JsonToken.START_ARRAY)) {
-                outcome = Outcome.UNKNOWN_KEY;
-                parser.skipChildren();
-            } else if (token.isStructStart() || present[field]) {
-                return Outcome.UNSUPPORTED;
+            Member member = object.childrenByKey.computeIfAbsent(
+                    cursor.getText().toString(), key -> new Member(object.childPrefix + key, cursor.copyToken()));
+            if (previous == null) {
+                object.firstChild = member;
             } else {
-                present[field] = true;
-                text.characters = parser.getTextCharacters();
-                text.offset = parser.getTextOffset();
-                text.length = parser.getTextLength();
-                boolean isNull = token == JsonToken.VALUE_NULL || nullMarker.matchesField(text);
-                assembler.appendText(field, isNull ? null : text);
+                previous.nextSibling = member;
             }
+            return member;
         }
-        return outcome;
+
+        private boolean scanValue(Member member) {
+            int field = member.field;
+            if (field < 0) {
+                if (member.isParent && cursor.acceptToken('{')) {
+                    return scanMembers(member);
+                }
+                hasUnknownKey = true;
+                return !(member.isParent && cursor.acceptToken('[')) && cursor.skipValue(0);
+            }
+            if (present[field] || !cursor.advanceScalar()) {
+                return false;
+            }
+            present[field] = true;
+            CharSequence text = cursor.getText();
+            assembler.appendText(field, cursor.isNull() || nullMarker.matchesField(text) ? null : text);
+            return true;
+        }
     }
 }

@@ -1,5 +1,7 @@
 package org.australis.connectors.input;
 
+import java.util.stream.Stream;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -156,6 +158,43 @@ class BlockScannerTest {
                         scanner.scanLines(new LineBlock(line, new int[] {0, line.length}, _ -> 1), assembler));
 
         assertThat(formatRow(rows, 0)).isEqualTo("é,b|2027-01-01T00:00:00Z|7|3|null|5|1.50");
+    }
+
+    /** The scanner may give up on a line, but must neither accept an invalid one nor read a value differently. */
+    @Test
+    void mutatedJsonGivesTheRowsAndRejectionsOfTheGeneralPath() {
+        String line = """
+                {"name": "aé\\u00e9\\n\\"\\ud83d\\ude00 0123456789", "ts":"2027-01-01 00:00:01", "i\\u0064":7,"site":null,\
+                "other":[1.5e-3,{"k":[true,"\\\\",{}]},[],NaN],"snr":-0.25E+2,"total":10,"price":"3.5"}""";
+        ConversionRules rules = new ConversionRules(TABLE, LAYOUT, ASSIGNER, new TextExpressions());
+        JsonLinesFormat format = new JsonLinesFormat(TABLE, LAYOUT, line, List.of());
+        RecordConverter converter =
+                new RecordConverter(Input.fromStandardInput(InputStream.nullInputStream()), rules, format);
+        JsonScanner scanner = new JsonScanner(format, LAYOUT);
+        String alphabet = "\"\\{}[],:.-+eEu0n19 \t\r\n\f\u007fé/";
+        Random random = new Random(1);
+        int scannedCount = 0;
+        for (int trial = 0; trial < 20_000; trial++) {
+            StringBuilder mutated = new StringBuilder(line);
+            for (int count = 1 + random.nextInt(2); count > 0; count--) {
+                int index = random.nextInt(mutated.length());
+                int letter = random.nextInt(alphabet.length());
+                mutated.replace(index, index + random.nextInt(3), alphabet.substring(letter, letter + random.nextInt(2)));
+            }
+            LineBlock block = LineBlock.joinLines(
+                    Stream.of(line, mutated.toString()).map(text -> text.getBytes(StandardCharsets.UTF_8)).toList(),
+                    index -> index);
+            Batch rows = new RowAssembler(new ColumnSources(
+                            Input.fromStandardInput(InputStream.nullInputStream()), rules, format.getFieldNames(), false), 2)
+                    .assembleRows(assembler -> scanner.scanLines(block, assembler));
+            if (rows != null) {
+                scannedCount++;
+                RowChunk expected = converter.convertRecords(block);
+                assertThat(expected.getRejections()).as("%s", mutated).isEmpty();
+                assertThat(formatRow(rows, 1)).as("%s", mutated).isEqualTo(formatRow(expected.getRows(), 1));
+            }
+        }
+        assertThat(scannedCount).isGreaterThan(2000);
     }
 
     private static Input createInput(List<String> lines, String terminator) {

@@ -1,5 +1,7 @@
 package org.australis.engine.expression.function;
 
+import org.australis.engine.expression.function.BacktrackingMatcher.Outcome;
+import org.jspecify.annotations.Nullable;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
@@ -10,9 +12,15 @@ public final class RegularExpression {
     private static final int MAX_EXPANDED_LENGTH = 10_000;
     private static final Pattern GROUP_REPETITION = Pattern.compile("\\)\\{(?:\\d+,)?(\\d{1,4}),?\\}");
 
-    private RegularExpression() {}
+    private final Pattern pattern;
+    private final @Nullable BacktrackingMatcher fastMatcher;
 
-    public static Pattern compilePattern(Text text) throws EvaluationException {
+    private RegularExpression(Pattern pattern) {
+        this.pattern = pattern;
+        fastMatcher = BacktrackingMatcher.tryCompile(pattern.pattern());
+    }
+
+    public static RegularExpression compilePattern(Text text) throws EvaluationException {
         String source = text.toString();
         // RE2/J copies a group for each repetition, and does not limit the product of nested counts.
         double expandedLength = source.length();
@@ -24,21 +32,27 @@ public final class RegularExpression {
                     + " times the repetition counts of its groups exceeds " + MAX_EXPANDED_LENGTH);
         }
         try {
-            return Pattern.compile(source);
+            return new RegularExpression(Pattern.compile(source));
         } catch (PatternSyntaxException exception) {
             throw new EvaluationException(
                     Values.quoteText(source) + " is not a regular expression: " + exception.getDescription());
         }
     }
 
-    public static boolean containsMatch(Text text, Pattern pattern) {
-        return pattern.matcher(text.toString()).find();
+    public static boolean containsMatch(Text text, RegularExpression expression) {
+        Outcome outcome = expression.tryFindMatch(text, expression.createBounds());
+        return outcome == Outcome.UNDECIDED ? expression.pattern.matcher(text.toString()).find() : outcome == Outcome.MATCH;
     }
 
     /** Returns a group of the first match. It is empty if there is no match or the group takes no part in it. */
-    public static Text extractGroup(Text text, Pattern pattern, long groupIndex) throws EvaluationException {
+    public static Text extractGroup(Text text, RegularExpression expression, long groupIndex) throws EvaluationException {
+ Pattern pattern = expression.pattern;
         if (groupIndex < 0 || groupIndex > pattern.groupCount()) {
             throw new EvaluationException(Values.quoteText(pattern.pattern()) + " has no group " + groupIndex);
+        }
+        int[] bounds = expression.createBounds();
+        if (expression.tryFindMatch(text, bounds) != Outcome.UNDECIDED) {
+            return new Text(text.data(), bounds[2 * (int) groupIndex], bounds[2 * (int) groupIndex + 1]);
         }
         Matcher matcher = pattern.matcher(text.toString());
         String group = matcher.find() ? matcher.group((int) groupIndex) : null;
@@ -46,7 +60,8 @@ public final class RegularExpression {
     }
 
     /** RE2/J's own loop continues inside a surrogate pair after an empty match, so this one sets each search's start. */
-    public static Text replaceMatches(Text text, Pattern pattern, Text replacement) throws EvaluationException {
+    public static Text replaceMatches(Text text, RegularExpression expression, Text replacement) throws EvaluationException {
+ Pattern pattern = expression.pattern;
         String input = text.toString();
         Matcher matcher = pattern.matcher(input);
         ReplacementTemplate template = new ReplacementTemplate(replacement.toString(), pattern);
@@ -69,7 +84,8 @@ public final class RegularExpression {
     }
 
     /** {@code REGEXP_REPLACE_V1}, which only stored plans contain. */
-    public static Text replaceMatchesV1(Text text, Pattern pattern, Text replacement) throws EvaluationException {
+    public static Text replaceMatchesV1(Text text, RegularExpression expression, Text replacement) throws EvaluationException {
+ Pattern pattern = expression.pattern;
         Matcher matcher = pattern.matcher(text.toString());
         String template = replacement.toString();
         long referenceCount =
@@ -87,5 +103,13 @@ public final class RegularExpression {
         Text replaced = Text.encode(matcher.appendTail(result).toString());
         TextFunctions.checkLength(replaced.length());
         return replaced;
+    }
+
+    private int[] createBounds() {
+        return new int[2 * (pattern.groupCount() + 1)];
+    }
+
+    private Outcome tryFindMatch(Text text, int[] bounds) {
+        return fastMatcher == null ? Outcome.UNDECIDED : fastMatcher.findMatch(text, bounds);
     }
 }
