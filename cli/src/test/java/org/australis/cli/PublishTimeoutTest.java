@@ -1,5 +1,6 @@
 package org.australis.cli;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -380,6 +381,13 @@ class PublishTimeoutTest extends SingleNodeFixture {
             createTable(name, 1);
             broker.createTopic(name, 1);
         }
+        try (CommandProcess _ = startCommand(createPublishCommand("aborted"));
+                Admin admin = broker.createAdmin()) {
+            while (admin.listTransactions().all().get().stream().noneMatch(listing -> listing.transactionalId().equals("aborted"))) {
+                Thread.sleep(100);
+            }
+            waitForState("aborted", TransactionState.COMPLETE_COMMIT);
+        }
         try (KafkaProducer<String, String> producer = broker.createProducer(Map.of("transactional.id", "aborted"))) {
             producer.initTransactions();
             producer.beginTransaction();
@@ -425,7 +433,7 @@ class PublishTimeoutTest extends SingleNodeFixture {
             blocker.beginTransaction();
             blocker.send(new ProducerRecord<>("blocked", "open record")).get();
             runCommand("ingest", "blocked", writeFile("1,1,10"), "--close").assertSuccess();
-            runCommand(createPublishCommand("blocked")).assertSuccess();
+            runCommand(Stream.concat(Stream.of(createPublishCommand("blocked")), Stream.of("--from=beginning")).toArray()).assertSuccess();
             waitForState("blocked", TransactionState.COMPLETE_COMMIT);
             truncateLogs(Map.of("restarted", ALL_BUT_LAST_BATCH, "blocked.australis-state", ALL_BUT_LAST_BATCH));
 

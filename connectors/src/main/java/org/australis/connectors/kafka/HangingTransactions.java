@@ -84,6 +84,13 @@ final class HangingTransactions implements AutoCloseable {
         topics = List.of(output.topic(), output.stateTopic());
     }
 
+    List<TopicPartition> listPartitions(String topic) throws InterruptedException {
+        return await(admin.describeTopics(List.of(topic)).allTopicNames()).values().stream()
+                .flatMap(description -> description.partitions().stream())
+                .map(info -> new TopicPartition(topic, info.partition()))
+                .toList();
+    }
+
     /** Returns the last transaction, or null. Call it before {@code initTransactions}, at which the coordinator forgets it. */
     @Nullable
     TransactionDescription findLastTransaction() throws InterruptedException {
@@ -106,12 +113,8 @@ final class HangingTransactions implements AutoCloseable {
         List<ProducerState> producers = new ArrayList<>();
         for (String topic : topics) {
             try {
-                List<TopicPartition> partitions =
-                        await(admin.describeTopics(List.of(topic)).allTopicNames()).values().stream()
-                                .flatMap(description -> description.partitions().stream())
-                                .map(info -> new TopicPartition(topic, info.partition()))
-                                .toList();
-                await(admin.describeProducers(partitions).all())
+                List<TopicPartition> partitions = listPartitions(topic);
+await(admin.describeProducers(partitions).all())
                         .values()
                         .forEach(state -> producers.addAll(state.activeProducers()));
             } catch (KafkaException _) {

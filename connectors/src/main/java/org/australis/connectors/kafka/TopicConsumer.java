@@ -166,12 +166,15 @@ final class TopicConsumer implements AutoCloseable {
     static List<TopicPartition> listPartitions(Consumer<?, ?> consumer, String topic) {
         List<PartitionInfo> partitions = consumer.partitionsFor(topic);
         if (partitions.isEmpty()) {
-            throw new AustralisException(
-                    AustralisException.Code.NOT_FOUND, "Kafka topic '" + topic + "' does not exist");
+            throw createAbsentTopicError(topic);
         }
         return partitions.stream()
                 .map(info -> new TopicPartition(topic, info.partition()))
                 .toList();
+    }
+
+    static AustralisException createAbsentTopicError(String topic) {
+        return new AustralisException(AustralisException.Code.NOT_FOUND, "Kafka topic '" + topic + "' does not exist");
     }
 
     /** Returns the next offset to fetch, or -1 while it is being validated after a change of leader. */

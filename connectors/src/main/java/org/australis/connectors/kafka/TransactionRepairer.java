@@ -1,5 +1,6 @@
 package org.australis.connectors.kafka;
 
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -75,8 +76,12 @@ final class TransactionRepairer {
      * @param hasUsedId whether the transactional id may have committed a transaction
      */
     void requireStateOfEarlierOutput(boolean hasUsedId) throws InterruptedException {
-        try (KafkaConsumer<byte[], byte[]> consumer = output.settings().createConsumer(null)) {
-            outputPartitions = TopicConsumer.listPartitions(consumer, output.topic());
+        try {
+            outputPartitions = transactions.listPartitions(output.topic());
+        } catch (KafkaException exception) {
+            throw exception.getCause() instanceof UnknownTopicOrPartitionException
+                    ? TopicConsumer.createAbsentTopicError(output.topic())
+                    : exception;
         }
         // Each state precedes its output, so the output's end is read first.
         if (transactions.fetchEndOffsets(outputPartitions, IsolationLevel.READ_UNCOMMITTED).values().stream()
