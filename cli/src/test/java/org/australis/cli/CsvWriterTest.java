@@ -39,7 +39,7 @@ class CsvWriterTest {
     @Test
     void typedValuesAreWrittenLikeTheirText() throws IOException {
         Schema schema = ((Statement.CreateTable) StatementParser.parseScript("""
-                        CREATE TABLE t (ts TIMESTAMP, i INT, l BIGINT, d DOUBLE, r REAL, m DECIMAL(30, 2), b BOOLEAN, s VARCHAR)
+                        CREATE TABLE t (ts TIMESTAMP, i INT, l BIGINT, d DOUBLE, r REAL, m DECIMAL(9, 2), b BOOLEAN, s VARCHAR)
                         """).getFirst()).definition().schema();
         BatchBuilder builder = new BatchBuilder(schema, 3);
         for (String row : List.of("2027-01-01|-7|-9223372036854775808|-1e-5|-inf|-0.5|t|=1,é", "2027-01-01 00:00:00.5|0|1|nan|1e20|3|f|-", "2027-01-02")) {

@@ -107,7 +107,7 @@ class PublishTimeoutTest extends SingleNodeFixture {
                                 String.valueOf(settings.get("transactional.id")), _ -> new CopyOnWriteArrayList<>())
                         .add(timeoutMillis);
             }
-            Runnable outageAction = UNRESOLVED_BROKER_ACTION.getAndSet(null);
+            Runnable outageAction = settings.containsKey("transactional.id") ? UNRESOLVED_BROKER_ACTION.getAndSet(null) : null;
             if (outageAction != null) {
                 outageAction.run();
                 throw new ConfigException("No resolvable bootstrap urls given in bootstrap.servers");
