@@ -10,13 +10,17 @@ import org.jspecify.annotations.Nullable;
  * type, and its default in a compact constructor.
  *
  * @param retentionNanos how much event time of the record to keep, or {@code Timestamps.END}
- * @param declaredOptions the WITH clause by lower-case name, without {@code boundary}; null if a catalog format before 7 stored the query
+ * @param declaredOptions the WITH clause by lower-case name; null if a catalog format before 7 stored the query
  */
 public record QuerySettings(
         long maxDelayNanos, long retentionNanos, @Nullable Map<String, String> declaredOptions) {
     /** Returns the settings of a query that declares only {@code max_delay}. */
     public static QuerySettings ofMaxDelay(long maxDelayNanos) {
         return new QuerySettings(maxDelayNanos, Timestamps.END, Map.of("max_delay", maxDelayNanos + "ns"));
+    }
+
+    public QuerySettings withDeclaredOptions(@Nullable Map<String, String> nextOptions) {
+        return new QuerySettings(maxDelayNanos, retentionNanos, nextOptions);
     }
 
     QuerySettings withUnlimitedRetention() {
