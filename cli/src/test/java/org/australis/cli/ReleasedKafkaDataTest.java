@@ -54,7 +54,8 @@ class ReleasedKafkaDataTest {
                     .isEqualTo(allNumbers);
             List<String> changes =
                     ReleasedKafkaData.readValues(broker, "changes", END_SECOND + MARKER_SECOND - STABLE_SECOND);
-            assertThat(listNumbers(changes, "\"alert_type\":\"initial\"")).isEqualTo(allNumbers);
+            // A subscriber with a backlog can get the latest rows first, as tentative ones.
+assertThat(listNumbers(changes, "\"alert_type\":\"initial\"")).containsExactlyInAnyOrderElementsOf(allNumbers);
             assertThat(listNumbers(changes, "\"type\":\"confirmed\"")).isEqualTo(allNumbers);
             assertThat(listNumbers(changes, "\"type\":\"withdrawn\"")).isEmpty();
         }
