@@ -1,20 +1,19 @@
 package org.australis.cli;
 
-import java.nio.charset.StandardCharsets;
-import org.australis.core.schema.DataType;
-import java.io.OutputStreamWriter;
-import java.io.ByteArrayOutputStream;
-import org.australis.core.batch.Column;
-
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
+import java.io.ByteArrayOutputStream;
 import java.io.Flushable;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.value.Values;
@@ -86,7 +85,8 @@ final class CsvWriter implements Flushable {
         switch (type.kind()) {
             case INT -> generator.writeNumber(((Column.Ints) column).values()[row]);
             case BIGINT -> generator.writeNumber(((Column.Longs) column).values()[row]);
-            case BOOLEAN, DECIMAL, DOUBLE, REAL, TIMESTAMP -> generator.writeRawValue(Values.formatText(column, row, type));
+            case BOOLEAN, DECIMAL, DOUBLE, REAL, TIMESTAMP ->
+                generator.writeRawValue(Values.formatText(column, row, type));
             default -> writeField(Values.formatText(column, row, type));
         }
     }
@@ -95,7 +95,8 @@ final class CsvWriter implements Flushable {
         if (field == null || field.isEmpty()) {
             generator.writeRawValue(field == null ? "" : "\"\"");
         } else {
-            boolean isFormula = !Character.isLetterOrDigit(field.charAt(0)) && FORMULA.matcher(field).lookingAt();
+            boolean isFormula = !Character.isLetterOrDigit(field.charAt(0))
+                    && FORMULA.matcher(field).lookingAt();
             writeText(isFormula ? "'" + field : field);
         }
     }

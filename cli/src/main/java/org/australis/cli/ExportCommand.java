@@ -1,13 +1,10 @@
 package org.australis.cli;
 
-import java.nio.charset.StandardCharsets;
-import java.io.OutputStreamWriter;
-import java.io.OutputStream;
-
-import org.australis.connectors.export.ParallelEncoder;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
-import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.australis.client.AustralisClient;
+import org.australis.connectors.export.ParallelEncoder;
 import org.australis.connectors.export.ParquetOutput;
 import org.australis.connectors.export.RecordDigest;
 import org.australis.connectors.export.StableRecord;
@@ -45,7 +43,7 @@ import picocli.CommandLine.Spec;
 final class ExportCommand implements Callable<Integer> {
     private static final long CSV_GROUP_BYTES = 1 << 20;
 
-@Spec
+    @Spec
     CommandSpec spec = CommandSpec.create();
 
     @Parameters(paramLabel = "QUERY", description = "The query's name.")

@@ -139,7 +139,8 @@ class InputCasesTest {
 
     @Test
     void exportedParquetKeepsTheRowsOfSeveralRowGroupsInOrder() throws Exception {
-        Schema schema = Schema.of(new Field("id", DataType.BIGINT), new Field("name", DataType.VARCHAR.withNullable(true)));
+        Schema schema =
+                Schema.of(new Field("id", DataType.BIGINT), new Field("name", DataType.VARCHAR.withNullable(true)));
         Path file = directory.resolve("record.parquet");
         try (ParquetOutput output = new ParquetOutput(file, schema)) {
             for (int first = 0; first < 200_000; first += 1000) {
@@ -152,10 +153,13 @@ class InputCasesTest {
                 output.writeRows(rows.build());
             }
         }
-        assertThat(DuckDb.executeSql("SELECT COUNT(*) FROM read_parquet('" + file + "', file_row_number = true)"
-                        + " WHERE id = file_row_number AND name IS NOT DISTINCT FROM IF(id % 7 = 0, NULL, id || repeat('x', 300))"))
+        assertThat(
+                        DuckDb.executeSql(
+                                "SELECT COUNT(*) FROM read_parquet('" + file + "', file_row_number = true)"
+                                        + " WHERE id = file_row_number AND name IS NOT DISTINCT FROM IF(id % 7 = 0, NULL, id || repeat('x', 300))"))
                 .isEqualTo("200000");
-        assertThat(DuckDb.executeSql("SELECT num_row_groups > 2 FROM parquet_file_metadata('" + file + "')")).isEqualTo("true");
+        assertThat(DuckDb.executeSql("SELECT num_row_groups > 2 FROM parquet_file_metadata('" + file + "')"))
+                .isEqualTo("true");
     }
 
     private Path writeScript(String text) throws IOException {

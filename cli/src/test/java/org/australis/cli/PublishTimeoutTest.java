@@ -1,6 +1,5 @@
 package org.australis.cli;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -26,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeProducersResult.PartitionProducerState;
@@ -107,7 +107,8 @@ class PublishTimeoutTest extends SingleNodeFixture {
                                 String.valueOf(settings.get("transactional.id")), _ -> new CopyOnWriteArrayList<>())
                         .add(timeoutMillis);
             }
-            Runnable outageAction = settings.containsKey("transactional.id") ? UNRESOLVED_BROKER_ACTION.getAndSet(null) : null;
+            Runnable outageAction =
+                    settings.containsKey("transactional.id") ? UNRESOLVED_BROKER_ACTION.getAndSet(null) : null;
             if (outageAction != null) {
                 outageAction.run();
                 throw new ConfigException("No resolvable bootstrap urls given in bootstrap.servers");
@@ -383,7 +384,8 @@ class PublishTimeoutTest extends SingleNodeFixture {
         }
         try (CommandProcess _ = startCommand(createPublishCommand("aborted"));
                 Admin admin = broker.createAdmin()) {
-            while (admin.listTransactions().all().get().stream().noneMatch(listing -> listing.transactionalId().equals("aborted"))) {
+            while (admin.listTransactions().all().get().stream()
+                    .noneMatch(listing -> listing.transactionalId().equals("aborted"))) {
                 Thread.sleep(100);
             }
             waitForState("aborted", TransactionState.COMPLETE_COMMIT);
@@ -433,7 +435,9 @@ class PublishTimeoutTest extends SingleNodeFixture {
             blocker.beginTransaction();
             blocker.send(new ProducerRecord<>("blocked", "open record")).get();
             runCommand("ingest", "blocked", writeFile("1,1,10"), "--close").assertSuccess();
-            runCommand(Stream.concat(Stream.of(createPublishCommand("blocked")), Stream.of("--from=beginning")).toArray()).assertSuccess();
+            runCommand(Stream.concat(Stream.of(createPublishCommand("blocked")), Stream.of("--from=beginning"))
+                            .toArray())
+                    .assertSuccess();
             waitForState("blocked", TransactionState.COMPLETE_COMMIT);
             truncateLogs(Map.of("restarted", ALL_BUT_LAST_BATCH, "blocked.australis-state", ALL_BUT_LAST_BATCH));
 

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Environment;
 import org.australis.core.storage.RestoreMarkers;
@@ -41,6 +42,27 @@ class FrontierFileTest {
             assertThat(frontiers).hasSizeGreaterThanOrEqualTo(FRAGMENT_COUNT);
             assertThat(frontiers).extracting(DeliveredFrontier::time).isSubsetOf(time, time + 1);
         }
+    }
+
+    @Test
+    void updatedTimesAreReadAsIfAllContentWereWritten() {
+        FrontierFile file = openFile();
+        Content content = createContent(1, FRAGMENT_COUNT, REPLICAS);
+        writeContent(file, content);
+        Map<FragmentId, DeliveredFrontier> expected = new LinkedHashMap<>(content.frontiers());
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 20; round++) {
+            Map<FragmentId, DeliveredFrontier> changes = new LinkedHashMap<>(expected);
+            changes.keySet().removeIf(_ -> random.nextInt(8) > 0);
+            changes.replaceAll(
+                    (_, frontier) -> new DeliveredFrontier(random.nextLong(), frontier.isComplete(), REPLICAS));
+            CompletableFuture<Boolean> synced = new CompletableFuture<>();
+            file.updateTimes(changes, () -> synced.complete(true));
+            world.await(synced, SECOND);
+            expected.putAll(changes);
+        }
+        process.crash();
+        assertThat(openFile().readContent()).isEqualTo(new Content(expected, content.listsAllReplicas()));
     }
 
     @Test

@@ -7,12 +7,16 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.socksx.v5.Socks5CommandStatus;
+import io.netty.handler.proxy.ProxyConnectException;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.Future;
+import java.net.ConnectException;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -152,7 +156,18 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Transp
         if (error instanceof OutOfMemoryError || error.getCause() instanceof OutOfMemoryError) {
             loop.fail(error);
         }
-        reportClose(describeError(error));
+        if (isConnectionRefusal(error)) {
+            closeAndNotify(target -> target.onConnectionRefused(describeError(error)));
+        } else {
+            reportClose(describeError(error));
+        }
+    }
+
+    /** An unreachable host or network is another {@code SocketException}. Netty reports the status of a SOCKS proxy only as text. */
+    private static boolean isConnectionRefusal(Throwable error) {
+        return error instanceof ProxyConnectException
+                ? String.valueOf(error.getMessage()).contains(Socks5CommandStatus.CONNECTION_REFUSED.toString())
+                : error instanceof ConnectException && !(error instanceof ConnectTimeoutException);
     }
 
     @Override

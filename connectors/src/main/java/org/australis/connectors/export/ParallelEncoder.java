@@ -1,15 +1,15 @@
 package org.australis.connectors.export;
 
-import java.util.ArrayDeque;
-import org.australis.core.io.Futures;
-import java.util.List;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.CompletionException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import org.australis.core.batch.Batch;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
+import java.util.concurrent.CompletionException;
+import org.australis.core.batch.Batch;
+import org.australis.core.io.Futures;
 
 /** Encodes groups of consecutive rows on the common pool, and writes the results in order on the calling thread. */
 public final class ParallelEncoder implements StableRecord.RowSink {
@@ -48,7 +48,8 @@ public final class ParallelEncoder implements StableRecord.RowSink {
             submitGroup();
         }
         while (!pendingGroups.isEmpty()
-                && (pendingGroups.size() > maxPendingCount || pendingGroups.getFirst().isDone())) {
+                && (pendingGroups.size() > maxPendingCount
+                        || pendingGroups.getFirst().isDone())) {
             writeNextGroup();
         }
     }

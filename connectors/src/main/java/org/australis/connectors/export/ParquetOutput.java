@@ -1,28 +1,23 @@
 package org.australis.connectors.export;
 
-import org.apache.parquet.compression.CompressionCodecFactory.BytesInputCompressor;
-import org.apache.parquet.conf.PlainParquetConfiguration;
-import org.apache.parquet.column.values.factory.DefaultV1ValuesWriterFactory;
-import org.apache.parquet.column.page.PageWriteStore;
-import org.apache.parquet.column.ColumnWriter;
-import org.apache.parquet.column.ColumnWriteStore;
-import org.apache.parquet.column.ParquetProperties;
-import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
-import org.apache.parquet.hadoop.CodecFactory;
-import org.apache.parquet.hadoop.ParquetFileWriter;
-import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.parquet.hadoop.ParquetWriter;
-import org.apache.parquet.hadoop.api.WriteSupport;
+import org.apache.parquet.column.ColumnWriteStore;
+import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.column.page.PageWriteStore;
+import org.apache.parquet.column.values.factory.DefaultV1ValuesWriterFactory;
+import org.apache.parquet.compression.CompressionCodecFactory.BytesInputCompressor;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.hadoop.CodecFactory;
+import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
+import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.io.api.Binary;
-import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
@@ -35,7 +30,6 @@ import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.value.WideDecimals;
-import org.jspecify.annotations.Nullable;
 
 /** Writes rows to a Parquet file with Zstandard compression. Timestamps and intervals are nanoseconds, so no digit is lost. */
 public final class ParquetOutput implements StableRecord.RowSink, Closeable {
@@ -53,7 +47,12 @@ public final class ParquetOutput implements StableRecord.RowSink, Closeable {
                 "australis",
                 schema.fields().stream().map(ParquetOutput::convertField).toList());
         writer = new ParquetFileWriter(
-                new LocalOutputFile(file), fileSchema, ParquetFileWriter.Mode.CREATE, ROW_GROUP_BYTES, 0, null,
+                new LocalOutputFile(file),
+                fileSchema,
+                ParquetFileWriter.Mode.CREATE,
+                ROW_GROUP_BYTES,
+                0,
+                null,
                 ParquetProperties.builder().build());
         writer.start();
         encoder = new ParallelEncoder(ROW_GROUP_BYTES, this::encodeRowGroup);
@@ -102,7 +101,8 @@ public final class ParquetOutput implements StableRecord.RowSink, Closeable {
         MessageType columnSchema = new MessageType(fileSchema.getName(), fileSchema.getType(column));
         DataType.Kind kind = schema.getType(column).kind();
         try (ColumnWriteStore store = properties.newColumnWriteStore(columnSchema, pages)) {
-            ColumnWriter target = store.getColumnWriter(columnSchema.getColumns().getFirst());
+            ColumnWriter target =
+                    store.getColumnWriter(columnSchema.getColumns().getFirst());
             for (Batch rows : batches) {
                 Column values = rows.getColumn(column);
                 for (int row = 0; row < rows.rowCount(); row++) {

@@ -37,7 +37,7 @@ final class IngestRun implements AutoCloseable {
     private static final long OUTCOME_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
     private static final long ADMISSION_TIMEOUT_NANOS = Timestamps.SECOND;
     private static final long SEGMENT_BYTES = 512 << 10;
-    
+
     /** Each boundary syncs up to two state files, so a backlog gets several segments per boundary. */
     private static final long BOUNDARY_INTERVAL_BYTES = Math.clamp(RowSorter.MAX_BYTES / 64, SEGMENT_BYTES, 8 << 20);
 

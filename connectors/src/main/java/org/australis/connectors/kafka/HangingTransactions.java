@@ -114,7 +114,7 @@ final class HangingTransactions implements AutoCloseable {
         for (String topic : topics) {
             try {
                 List<TopicPartition> partitions = listPartitions(topic);
-await(admin.describeProducers(partitions).all())
+                await(admin.describeProducers(partitions).all())
                         .values()
                         .forEach(state -> producers.addAll(state.activeProducers()));
             } catch (KafkaException _) {

@@ -1,7 +1,5 @@
 package org.australis.connectors.input;
 
-import java.util.stream.Stream;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -11,8 +9,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
@@ -179,13 +179,21 @@ class BlockScannerTest {
             for (int count = 1 + random.nextInt(2); count > 0; count--) {
                 int index = random.nextInt(mutated.length());
                 int letter = random.nextInt(alphabet.length());
-                mutated.replace(index, index + random.nextInt(3), alphabet.substring(letter, letter + random.nextInt(2)));
+                mutated.replace(
+                        index, index + random.nextInt(3), alphabet.substring(letter, letter + random.nextInt(2)));
             }
             LineBlock block = LineBlock.joinLines(
-                    Stream.of(line, mutated.toString()).map(text -> text.getBytes(StandardCharsets.UTF_8)).toList(),
+                    Stream.of(line, mutated.toString())
+                            .map(text -> text.getBytes(StandardCharsets.UTF_8))
+                            .toList(),
                     index -> index);
-            Batch rows = new RowAssembler(new ColumnSources(
-                            Input.fromStandardInput(InputStream.nullInputStream()), rules, format.getFieldNames(), false), 2)
+            Batch rows = new RowAssembler(
+                            new ColumnSources(
+                                    Input.fromStandardInput(InputStream.nullInputStream()),
+                                    rules,
+                                    format.getFieldNames(),
+                                    false),
+                            2)
                     .assembleRows(assembler -> scanner.scanLines(block, assembler));
             if (rows != null) {
                 scannedCount++;

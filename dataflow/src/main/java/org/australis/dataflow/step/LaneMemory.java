@@ -46,6 +46,11 @@ public final class LaneMemory {
 
         Usage measureTentativeState();
 
+        /** Returns whether its state is discarded before that of any holder for which this is false. */
+        default boolean isDiscardedFirst() {
+            return false;
+        }
+
         /** Frees a part of {@link Usage#trailingBytes}. */
         void discardTrailingLane();
 
@@ -54,6 +59,9 @@ public final class LaneMemory {
         /** Stops the fragment, because one of the other methods has thrown. */
         void onMemoryFailure(RuntimeException error);
     }
+
+    /** Each fork and each step over backlog needs the size of all stable state, so measuring it takes quadratic time. */
+    private static final int MAX_MEASURED_HOLDER_COUNT = 256;
 
     private record Candidate(Holder holder, long byteCount) {}
 
@@ -73,6 +81,7 @@ public final class LaneMemory {
     /** The state of all lanes at the last {@link #enforceQuota}, plus its growth since. */
     private long estimatedBytes;
 
+    private long enforcedTentativeBytes;
     private boolean isOverflowReported;
 
     LaneMemory(HeapBudget heap) {
@@ -100,14 +109,15 @@ public final class LaneMemory {
     /** Discards the largest trailing lanes and then the largest tentative states, until the rest fits. Call it periodically. */
     public void enforceQuota() {
         measureHolders();
-        long stableBytes = countStableBytes();
+        long stableBytes = measureStableBytes();
         // Lanes that have grown since their admission get some tolerance, because they end soon.
         discardWhile(
                 () -> totalUsage.trailingBytes() > (computeFreeBytes(stableBytes) < 0 ? 0 : trailingQuotaBytes * 3 / 2),
                 Usage::trailingBytes,
                 Holder::discardTrailingLane);
         discardWhile(() -> computeFreeBytes(stableBytes) < 0, Usage::countBytes, Holder::discardTentativeState);
-        estimatedBytes = stableBytes + totalUsage.countBytes();
+        enforcedTentativeBytes = totalUsage.countBytes();
+        estimatedBytes = stableBytes + enforcedTentativeBytes;
         isOverflowReported = false;
         while (!failedHolders.isEmpty()) {
             Map.Entry<Holder, RuntimeException> failure = failedHolders.pollFirstEntry();
@@ -117,7 +127,14 @@ public final class LaneMemory {
         }
     }
 
+    /** Among many fragments, it returns the size at the last {@link #enforceQuota}, plus the growth of all lanes since. */
     public long countStableBytes() {
+        return usageByHolder.size() <= MAX_MEASURED_HOLDER_COUNT
+                ? measureStableBytes()
+                : Math.max(0, estimatedBytes - enforcedTentativeBytes);
+    }
+
+    private long measureStableBytes() {
         return usageByHolder.keySet().stream().mapToLong(Holder::getStableBytes).sum();
     }
 
@@ -165,8 +182,10 @@ public final class LaneMemory {
         if (!isOverQuota.getAsBoolean()) {
             return;
         }
-        PriorityQueue<Candidate> candidates = new PriorityQueue<>(
-                Comparator.comparingLong(Candidate::byteCount).reversed());
+        PriorityQueue<Candidate> candidates = new PriorityQueue<>(Comparator.<Candidate, Boolean>comparing(candidate ->
+                        candidate.byteCount() > 0 && candidate.holder().isDiscardedFirst())
+                .thenComparingLong(Candidate::byteCount)
+                .reversed());
         usageByHolder.forEach((holder, usage) -> candidates.add(new Candidate(holder, measure.applyAsLong(usage))));
         while (!candidates.isEmpty() && candidates.element().byteCount() > 0 && isOverQuota.getAsBoolean()) {
             Candidate largest = candidates.remove();

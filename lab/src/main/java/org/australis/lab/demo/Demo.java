@@ -52,11 +52,13 @@ public final class Demo {
                 Boundaries.ALIGNED,
                 cluster,
                 SkyWatchWorkload.listQueries(REGION_COUNT, QUERY_NAMES),
+                RunOptions.SubscriberRegions.MAIN,
                 Duration.ZERO,
                 WARMUP,
                 SPLIT_DURATION,
                 List.of(),
                 RECOVERY_TIMEOUT,
+                null,
                 null);
         Path directory = Files.createTempDirectory("australis-demo-");
         DemoNarrator narrator = new DemoNarrator(output, options);

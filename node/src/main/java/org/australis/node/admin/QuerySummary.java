@@ -31,10 +31,11 @@ final class QuerySummary {
 
     private QuerySummary() {}
 
-    /** {@code versions} is oldest first, and {@code fragments} may include those of other queries. */
+    /** {@code versions} is oldest first, and {@code fragments} and {@code fallbackHeads} may include those of other queries. */
     static QueryStatus summarizeQuery(
             List<QueryEntry> versions,
             List<FragmentStatus> fragments,
+            List<ClusterStatus.FallbackStatus> fallbackHeads,
             RecordFrontier frontier,
             List<ScanErrors> scanErrors,
             BlockerDiagnosis diagnosis,
@@ -68,6 +69,10 @@ final class QuerySummary {
                         .map(stage -> new ClusterStatus.StageStatus(stage.deadlineNanos(), stage.replicasByPartition()))
                         .toList(),
                 listFragments(query, fragments),
+                fallbackHeads.stream()
+                        .filter(head -> versions.stream().anyMatch(version -> version.id() == head.queryId()))
+                        .sorted(Comparator.comparing(ClusterStatus.FallbackStatus::node))
+                        .toList(),
                 ScanErrors.countErrors(scanErrors, query.id()),
                 planProblem);
     }

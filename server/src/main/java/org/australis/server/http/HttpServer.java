@@ -21,6 +21,7 @@ import org.australis.runtime.NettyTransports;
 import org.australis.runtime.security.TlsContext;
 import org.australis.transport.Authenticator;
 import org.australis.transport.MemoryBudget;
+import org.australis.transport.SubscriberMemory;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 listener that requires a bearer token and enforces the size limits. */
@@ -41,7 +42,8 @@ public final class HttpServer implements AutoCloseable {
     private final MemoryBudget bodyBudget;
     private final MemoryBudget memoryBudget;
     /** Between {@link #MAX_CONNECTION_COUNT} and this limit, a connection gets 503. */
-    private final ConnectionLimiter limiter = new ConnectionLimiter(2 * MAX_CONNECTION_COUNT);
+    private final ConnectionLimiter limiter =
+            new ConnectionLimiter(2 * MAX_CONNECTION_COUNT + SubscriberMemory.MAX_SUBSCRIBER_COUNT);
 
     private final @Nullable TlsContext tls;
     private final RequestAuthorizer authorizer;
@@ -118,7 +120,7 @@ public final class HttpServer implements AutoCloseable {
                                 authorizer,
                                 bodyBudget,
                                 memoryBudget,
-                                () -> limiter.getConnectionCount() > MAX_CONNECTION_COUNT,
+                                () -> limiter.getConnectionCount() - handler.countEventStreams() > MAX_CONNECTION_COUNT,
                                 handler::handleRequest));
     }
 }

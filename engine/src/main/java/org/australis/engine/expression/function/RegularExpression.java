@@ -1,11 +1,11 @@
 package org.australis.engine.expression.function;
 
-import org.australis.engine.expression.function.BacktrackingMatcher.Outcome;
-import org.jspecify.annotations.Nullable;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import org.australis.core.value.Values;
+import org.australis.engine.expression.function.BacktrackingMatcher.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /** Regular expressions in RE2 syntax. A match takes linear time, so no pattern can block a node by backtracking. */
 public final class RegularExpression {
@@ -41,12 +41,15 @@ public final class RegularExpression {
 
     public static boolean containsMatch(Text text, RegularExpression expression) {
         Outcome outcome = expression.tryFindMatch(text, expression.createBounds());
-        return outcome == Outcome.UNDECIDED ? expression.pattern.matcher(text.toString()).find() : outcome == Outcome.MATCH;
+        return outcome == Outcome.UNDECIDED
+                ? expression.pattern.matcher(text.toString()).find()
+                : outcome == Outcome.MATCH;
     }
 
     /** Returns a group of the first match. It is empty if there is no match or the group takes no part in it. */
-    public static Text extractGroup(Text text, RegularExpression expression, long groupIndex) throws EvaluationException {
- Pattern pattern = expression.pattern;
+    public static Text extractGroup(Text text, RegularExpression expression, long groupIndex)
+            throws EvaluationException {
+        Pattern pattern = expression.pattern;
         if (groupIndex < 0 || groupIndex > pattern.groupCount()) {
             throw new EvaluationException(Values.quoteText(pattern.pattern()) + " has no group " + groupIndex);
         }
@@ -60,8 +63,9 @@ public final class RegularExpression {
     }
 
     /** RE2/J's own loop continues inside a surrogate pair after an empty match, so this one sets each search's start. */
-    public static Text replaceMatches(Text text, RegularExpression expression, Text replacement) throws EvaluationException {
- Pattern pattern = expression.pattern;
+    public static Text replaceMatches(Text text, RegularExpression expression, Text replacement)
+            throws EvaluationException {
+        Pattern pattern = expression.pattern;
         String input = text.toString();
         Matcher matcher = pattern.matcher(input);
         ReplacementTemplate template = new ReplacementTemplate(replacement.toString(), pattern);
@@ -84,8 +88,9 @@ public final class RegularExpression {
     }
 
     /** {@code REGEXP_REPLACE_V1}, which only stored plans contain. */
-    public static Text replaceMatchesV1(Text text, RegularExpression expression, Text replacement) throws EvaluationException {
- Pattern pattern = expression.pattern;
+    public static Text replaceMatchesV1(Text text, RegularExpression expression, Text replacement)
+            throws EvaluationException {
+        Pattern pattern = expression.pattern;
         Matcher matcher = pattern.matcher(text.toString());
         String template = replacement.toString();
         long referenceCount =

@@ -13,11 +13,11 @@ import org.australis.engine.expression.function.BacktrackingMatcher.Outcome;
 import org.junit.jupiter.api.Test;
 
 class BacktrackingMatcherTest {
-    private static final List<String> TOKENS = List.of(
-            """
+    private static final List<String> TOKENS = List.of("""
             a a b b A 1 - . . \\. \\d \\W \\s \\n \\b \\\\ [ab] [^a] [a-c1] [\\d-] []a] [^]a] [[:alpha:]] \\Qa \
             ( ( ( (?: (?i) ) ) ) (a|ab) (b*) (|a) | | ^ $ * + ? *? +? ?? {2} {0} {1,} {0,2} {1,2}? {,2} {01} { } ]""".split(" ", -1));
-    private static final List<String> CHARACTERS = List.of("a", "a", "a", "b", "b", "A", "1", ".", "-", "\n", "]", "\\");
+    private static final List<String> CHARACTERS =
+            List.of("a", "a", "a", "b", "b", "A", "1", ".", "-", "\n", "]", "\\");
 
     @Test
     void randomPatternsGiveTheGroupsOfRe2() {
@@ -42,7 +42,8 @@ class BacktrackingMatcherTest {
     @Test
     void givesUpOnLongBacktrackingAndOnOtherTextThanAscii() {
         BacktrackingMatcher matcher = BacktrackingMatcher.tryCompile("a*a*a*a*a*a*a*a*b");
-        assertThat(matcher.findMatch(Text.encode("a".repeat(100_000)), new int[2])).isEqualTo(Outcome.UNDECIDED);
+        assertThat(matcher.findMatch(Text.encode("a".repeat(100_000)), new int[2]))
+                .isEqualTo(Outcome.UNDECIDED);
         assertThat(matcher.findMatch(Text.encode("éb"), new int[2])).isEqualTo(Outcome.UNDECIDED);
         assertThat(BacktrackingMatcher.tryCompile("(|)".repeat(80) + "b").findMatch(Text.encode("a"), new int[162]))
                 .isEqualTo(Outcome.UNDECIDED);
@@ -55,7 +56,9 @@ class BacktrackingMatcherTest {
         Outcome outcome = matcher.findMatch(new Text(data, 1, data.length - 1), bounds);
         Matcher expected = pattern.matcher(input);
         String description = pattern + " in " + input;
-        assertThat(outcome).as("%s", description).isIn(expected.find() ? Outcome.MATCH : Outcome.NO_MATCH, Outcome.UNDECIDED);
+        assertThat(outcome)
+                .as("%s", description)
+                .isIn(expected.find() ? Outcome.MATCH : Outcome.NO_MATCH, Outcome.UNDECIDED);
         for (int group = 0; outcome == Outcome.MATCH && group <= pattern.groupCount(); group++) {
             assertThat(new Text(data, bounds[2 * group], bounds[2 * group + 1]).toString())
                     .as("group %d of %s", group, description)
@@ -65,6 +68,8 @@ class BacktrackingMatcherTest {
     }
 
     private static String joinRandomly(Random random, List<String> parts, int maxCount) {
-        return random.ints(random.nextInt(maxCount + 1), 0, parts.size()).mapToObj(parts::get).collect(Collectors.joining());
+        return random.ints(random.nextInt(maxCount + 1), 0, parts.size())
+                .mapToObj(parts::get)
+                .collect(Collectors.joining());
     }
 }
