@@ -54,14 +54,9 @@ class ReleasedKafkaDataTest {
                     .isEqualTo(allNumbers);
             List<String> changes =
                     ReleasedKafkaData.readValues(broker, "changes", END_SECOND + MARKER_SECOND - STABLE_SECOND);
-<<<<<<< HEAD
-            // A subscriber with a backlog can get the latest rows first, as tentative ones.
-assertThat(listNumbers(changes, "\"alert_type\":\"initial\"")).containsExactlyInAnyOrderElementsOf(allNumbers);
-=======
             // A tentative alert can precede the stable ones of an earlier span.
             assertThat(listNumbers(changes, "\"alert_type\":\"initial\""))
                     .containsExactlyInAnyOrderElementsOf(allNumbers);
->>>>>>> main
             assertThat(listNumbers(changes, "\"type\":\"confirmed\"")).isEqualTo(allNumbers);
             assertThat(listNumbers(changes, "\"type\":\"withdrawn\"")).isEmpty();
         }
