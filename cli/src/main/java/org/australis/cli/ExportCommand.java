@@ -1,8 +1,10 @@
 package org.australis.cli;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
-import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.australis.client.AustralisClient;
+import org.australis.connectors.export.ParallelEncoder;
 import org.australis.connectors.export.ParquetOutput;
 import org.australis.connectors.export.RecordDigest;
 import org.australis.connectors.export.StableRecord;
@@ -38,6 +41,8 @@ import picocli.CommandLine.Spec;
         sortOptions = false,
         description = "Write a query's stable record to CSV or Parquet, and print its digest.")
 final class ExportCommand implements Callable<Integer> {
+    private static final long CSV_GROUP_BYTES = 1 << 20;
+
     @Spec
     CommandSpec spec = CommandSpec.create();
 
@@ -194,11 +199,16 @@ final class ExportCommand implements Callable<Integer> {
                 return stableRecord.readSpan(from, end, node, parquet);
             }
         }
-        try (Writer writer = Files.newBufferedWriter(file)) {
-            CsvWriter csv = new CsvWriter(writer);
-            csv.writeHeader(schema);
-            RecordDigest digest = stableRecord.readSpan(from, end, node, rows -> csv.writeRows(schema, rows));
-            csv.flush();
+        try (OutputStream stream = Files.newOutputStream(file)) {
+            CsvWriter header = new CsvWriter(new OutputStreamWriter(stream, StandardCharsets.UTF_8));
+            header.writeHeader(schema);
+            header.flush();
+            ParallelEncoder encoder = new ParallelEncoder(CSV_GROUP_BYTES, batches -> {
+                byte[] records = CsvWriter.encodeRows(schema, batches);
+                return () -> stream.write(records);
+            });
+            RecordDigest digest = stableRecord.readSpan(from, end, node, encoder);
+            encoder.flushRows();
             return digest;
         }
     }
