@@ -7,10 +7,12 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Capacities;
+import org.australis.core.schema.Schema;
 import org.australis.core.storage.ImmutableFile;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
@@ -142,9 +144,10 @@ final class OperatorPipeline implements Pipeline {
             acquireOperators();
             hasAcceptedRows = true;
 
-            Batch rows = batch;
+            Schema tableSchema = graph.tableSchema();
+            Batch rows = tableSchema == null ? batch : PlannedRows.conformRows(batch, tableSchema);
             if (operators.length > 0 && operators[operators.length - 1] instanceof TableReader reader) {
-                rows = reader.takeRows(batch);
+                rows = reader.takeRows(rows);
                 checkMemoryQuota();
             }
             deliverBatch(rows, graph.consumersByPort().get(port));
@@ -476,6 +479,14 @@ final class OperatorPipeline implements Pipeline {
             total += operator.estimateStateBytes();
         }
         return total;
+    }
+
+    @Override
+    public @Nullable ToLongFunction<Batch> forkUpdateIndex() {
+        checkAtBoundary("forkUpdateIndex");
+        return operators.length > 0 && operators[operators.length - 1] instanceof UpdateIndexOperator index
+                ? index.forkIndex()
+                : null;
     }
 
     @Override

@@ -59,6 +59,7 @@ public final class LocalScript {
                 throw select.position()
                         .createError("run writes one result for each named query; write CREATE QUERY name AS SELECT");
             case Statement.CreateTable table -> catalog.addTable(table);
+            case Statement.AlterTable change -> catalog.alterTable(change);
             case Statement.CreateStream stream -> addStream(stream);
             case Statement.CreateView view -> {
                 QueryPlanner.validateView(view.select(), catalog);
@@ -70,11 +71,17 @@ public final class LocalScript {
                     throw drop.position().createError("there is no query '" + drop.name() + "'");
                 }
             }
+            case Statement.CreateRoutine routine -> catalog.addRoutine(routine);
+            case Statement.DropRoutine drop -> {
+                if (!drop.ifExists() || catalog.findRoutine(drop.name()) != null) {
+                    throw drop.position().createError("run cannot drop '" + drop.name() + "'; remove the statement");
+                }
+            }
             case Statement.DropTable drop -> requireNothingToDrop(drop, drop.name(), drop.ifExists());
             case Statement.DropView drop -> requireNothingToDrop(drop, drop.name(), drop.ifExists());
             case Statement.AlterStream _,
+                    Statement.DropStream _,
                     Statement.AlterSite _,
-                    Statement.AlterTable _,
                     Statement.ForceRecovery _,
                     Statement.ResumeQuery _,
                     Statement.AnalyzeQuery _,
@@ -106,7 +113,7 @@ public final class LocalScript {
         }
         QueryPlan plan =
                 QueryPlanner.plan(query.select(), catalog, query.options().plannerOptions());
-        query.options().resolveKeyColumns(plan.schema());
+        query.options().resolveKeyColumns(plan);
         queries.put(
                 query.name(),
                 new Query(query.name(), plan, resolveStart(query.options().start())));

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -24,6 +25,7 @@ import org.australis.core.schema.AlertTiming;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.fallback.FallbackPlacement;
 import org.australis.engine.plan.Monotonicity;
+import org.australis.engine.plan.RecordSchema;
 import org.australis.ingest.StreamAdministration;
 import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.AdminMethods;
@@ -52,6 +54,9 @@ import org.australis.transport.rpc.Rpc;
  * first voter that is reachable and has a leader. So the planner is loaded on few nodes, and changes rarely conflict.
  */
 public final class AdminService {
+    /** Up to this many streams are all described, which saves a source the call for its first segment. */
+    private static final int MAX_UNFILTERED_STREAM_COUNT = 500;
+
     private static final RpcMethod<SqlRequest, SqlResponse> COORDINATE_SQL =
             new RpcMethod<>("coordinate_sql", SqlRequest.class, SqlResponse.class);
     private static final long COORDINATOR_HEDGE_NANOS = Timestamps.SECOND;
@@ -65,7 +70,7 @@ public final class AdminService {
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final DraftCommitter committer;
-    private final PurgeConfirmer purges;
+    private final ChangeConfirmer confirmer;
     private final ScriptRunner scriptRunner;
     private final RecentScripts scripts;
     private final FallbackPlacement fallbackPlacement;
@@ -81,12 +86,12 @@ public final class AdminService {
         this.scripts = new RecentScripts(endpoint.scheduler());
         this.fallbackPlacement = new FallbackPlacement(endpoint.config());
         this.committer = new DraftCommitter(catalog, endpoint.scheduler());
-        this.purges = new PurgeConfirmer(endpoint, catalog);
-        this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, purges, streams, statusFetcher);
+        this.confirmer = new ChangeConfirmer(endpoint, catalog);
+        this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, confirmer, streams, statusFetcher);
     }
 
     public void start() {
-        purges.start();
+        confirmer.start();
         Rpc rpc = endpoint.rpc();
 
         rpc.registerWithCaller(
@@ -205,7 +210,7 @@ public final class AdminService {
                 }));
     }
 
-    private CompletableFuture<TableDescription> describeTable(Principal caller, NameRequest request) {
+    private CompletableFuture<TableDescription> describeTable(Principal caller, AdminMethods.TableRequest request) {
         String name = request.name().toLowerCase(Locale.ROOT);
         long requestNanos = endpoint.monotonicNanos();
         return CatalogLookup.readSnapshotWith(catalog, TableEntry.KIND, name).thenApply(snapshot -> {
@@ -215,9 +220,13 @@ public final class AdminService {
                     .filter(partition -> partition.id().table().equals(name))
                     .forEach(partition ->
                             membersByRegion.put(partition.id().region(), partition.listReceivers(snapshot)));
+            Set<String> names = request.streams() == null || table.streams().size() <= MAX_UNFILTERED_STREAM_COUNT
+                    ? null
+                    : Set.copyOf(request.streams());
             return new TableDescription(
                     table.definition(),
                     table.streams().stream()
+                            .filter(stream -> names == null || names.contains(stream.name()))
                             .map(stream -> new StreamDescription(
                                     stream.name(), stream.site(), stream.region(), stream.start()))
                             .toList(),
@@ -308,12 +317,12 @@ public final class AdminService {
         });
     }
 
-    /** The first version's schema admits the rows of all later ones. */
     private static QueryDescription describeVersion(QueryEntry query, StoredVersions versions, long start) {
         return new QueryDescription(
                 query.id(),
                 versions.entries().getLast().name(),
-                versions.entries().getFirst().plan().schema(),
+                RecordSchema.mergeSchemas(
+                        versions.entries().stream().map(QueryEntry::plan).toList()),
                 query.keyColumns(),
                 start,
                 query.maxDelayNanos(),

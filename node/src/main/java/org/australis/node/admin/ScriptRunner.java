@@ -45,14 +45,14 @@ final class ScriptRunner {
             Endpoint endpoint,
             ReplicatedCatalog catalog,
             DraftCommitter committer,
-            PurgeConfirmer purges,
+            ChangeConfirmer confirmer,
             StreamAdministration streams,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.listingAdmission = new ListingAdmission(catalog, endpoint.heap(), "the scripts with SHOW");
         this.topology = new RegionTopology(endpoint.config(), catalog);
-        this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, purges, streams, statusFetcher);
+        this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, confirmer, streams, statusFetcher);
         this.streams = streams;
         this.analyzer = new QueryAnalyzer(statusFetcher);
         this.measurementDeadlineNanos = endpoint.monotonicNanos() + MEASUREMENT_TIMEOUT_NANOS;
@@ -62,6 +62,7 @@ final class ScriptRunner {
     static boolean needsCoordinator(Statement statement) {
         return isSchemaChange(statement)
                 || statement instanceof Statement.CreateStream
+                || statement instanceof Statement.DropStream
                 || statement instanceof Statement.ExplainSelect;
     }
 
@@ -156,6 +157,16 @@ final class ScriptRunner {
                         .thenCompose(snapshot ->
                                 streamStatements.createStreams(castAll(group, Statement.CreateStream.class), snapshot));
             case Statement.AlterStream _ -> streamStatements.alterStreams(castAll(group, Statement.AlterStream.class));
+            case Statement.DropStream drop ->
+                readAuthorizedState(guard)
+                        .thenCompose(snapshot ->
+                                drop.ifExists() && !StreamStatements.hasStreams(snapshot, List.of(drop.toClose()))
+                                        ? CompletableFuture.completedFuture(StatementResults.createMessage(
+                                                "table '" + drop.table() + "' has no stream '" + drop.name() + "'"))
+                                        : streamStatements
+                                                .alterStreams(List.of(drop.toClose()))
+                                                .thenCompose(_ -> schemaStatements.markStreamDropped(drop, guard)))
+                        .thenApply(List::of);
             case Statement.AlterSite site -> streamStatements.alterSite(site);
             case Statement.ForceRecovery recovery ->
                 readAuthorizedState(guard).thenCompose(snapshot -> streamStatements.forceRecovery(recovery, snapshot));
@@ -224,10 +235,13 @@ final class ScriptRunner {
         if (first instanceof Statement.AlterStream alter && next instanceof Statement.AlterStream nextAlter) {
             return alter.table().equals(nextAlter.table()) && alter.action() == nextAlter.action();
         }
-        return isSchemaChange(first) && isSchemaChange(next);
+        return isSchemaChange(first)
+                && isSchemaChange(next)
+                && !SchemaStatements.needsOwnTransaction(first)
+                && !SchemaStatements.needsOwnTransaction(next);
     }
 
-    /** A group ends before it uses the name of a query that it purges, since other nodes can confirm a purge only after its transaction. */
+    /** A group ends before it uses the name of a query that it confirmer, since other nodes can confirm a purge only after its transaction. */
     private static List<Statement> takeGroup(List<Statement> statements) {
         Set<String> purgedNames = new HashSet<>();
         int size = 0;
@@ -258,6 +272,8 @@ final class ScriptRunner {
                 || statement instanceof Statement.CreateQuery
                 || statement instanceof Statement.AlterTable
                 || statement instanceof Statement.DropTable
+                || statement instanceof Statement.CreateRoutine
+                || statement instanceof Statement.DropRoutine
                 || statement instanceof Statement.DropView
                 || statement instanceof Statement.ResumeQuery
                 || statement instanceof Statement.DropQuery;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.DroppedStreamsEntry;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
@@ -12,6 +13,7 @@ import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.ViewEntry;
+import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
@@ -66,13 +68,15 @@ final class StatementResults {
                 createTable(
                         List.of("table", "name", "site", "region", "start"),
                         snapshot.list(TableEntry.KIND).stream()
-                                .flatMap(table -> table.streams().stream()
+                                .flatMap(table -> DroppedStreamsEntry.listRemainingStreams(snapshot, table).stream()
                                         .map(stream -> List.of(
                                                 table.definition().name(),
                                                 stream.name(),
                                                 stream.site(),
                                                 stream.region(),
                                                 Timestamps.format(stream.start())))));
+            case FUNCTIONS -> RoutineEditor.listRoutines(RoutineDefinition.Kind.FUNCTION, snapshot);
+            case MODELS -> RoutineEditor.listRoutines(RoutineDefinition.Kind.MODEL, snapshot);
             case VIEWS ->
                 createTable(
                         List.of("name", "sql"),
@@ -125,7 +129,8 @@ final class StatementResults {
         return List.of(
                 definition.name(),
                 kind,
-                Integer.toString(table.streams().size()),
+                Integer.toString(DroppedStreamsEntry.listRemainingStreams(snapshot, table)
+                        .size()),
                 definition.schema().fields().stream()
                         .map(field -> field.name() + " " + field.type())
                         .collect(Collectors.joining(", ")));

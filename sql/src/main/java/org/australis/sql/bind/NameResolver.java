@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
+import org.australis.engine.plan.UpsertLog;
 import org.australis.sql.catalog.RecordTable;
 import org.australis.sql.catalog.SqlCatalog;
 import org.australis.sql.logical.Expressions;
@@ -29,7 +30,9 @@ public final class NameResolver {
     private final Set<String> expandingViews = new HashSet<>();
     private final Map<String, SyntaxTree> viewTrees = new HashMap<>();
     private final TermBudget termBudget = new TermBudget();
+    private final RoutineBinder routines;
     private int operatorCount;
+    private boolean isMaterializedView;
 
     private final @Nullable OneShotContext oneShotContext;
     private final Map<Position, Integer> readCounts = new HashMap<>();
@@ -42,6 +45,18 @@ public final class NameResolver {
     public NameResolver(SqlCatalog catalog, @Nullable OneShotContext oneShotContext) {
         this.catalog = catalog;
         this.oneShotContext = oneShotContext;
+        routines = new RoutineBinder(catalog, termBudget, dependencies::add);
+    }
+
+    public static NameResolver createForQuery(SqlCatalog catalog, boolean isMaterializedView) {
+        NameResolver resolver = new NameResolver(catalog);
+        resolver.isMaterializedView = isMaterializedView;
+        return resolver;
+    }
+
+    /** Returns whether an aggregate may lack GROUP BY. */
+    boolean allowsGlobalAggregate() {
+        return isOneShot() || isMaterializedView;
     }
 
     /** Returns the positions of the views and WITH items that a one-shot SELECT has read more than once. */
@@ -50,6 +65,10 @@ public final class NameResolver {
                 .filter(entry -> entry.getValue() > 1)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
+    }
+
+    RoutineBinder getRoutines() {
+        return routines;
     }
 
     boolean isOneShot() {
@@ -78,7 +97,7 @@ public final class NameResolver {
         return bindTree(SyntaxTree.parseQuery(select, termBudget));
     }
 
-    /** Returns the tables and views that have been resolved. */
+    /** Returns the tables, views and routines that have been resolved. */
     public List<String> listDependencies() {
         return List.copyOf(dependencies);
     }
@@ -87,8 +106,13 @@ public final class NameResolver {
         String name = qualifiedName.replaceFirst("^public\\.", "");
         TableDefinition table = catalog.findTable(name);
         String text = table == null ? catalog.findViewText(name) : null;
-        if (table == null && text == null && isOneShot()) {
+        if (table == null && text == null && oneShotContext != null) {
             RecordTable record = catalog.findRecord(Objects.requireNonNullElse(RecordTable.findQueryName(name), name));
+            UpsertLog log = record == null ? null : record.plan().upsertLog();
+            if (record != null && log != null && RecordTable.findQueryName(name) == null) {
+                dependencies.add(record.definition().name());
+                return CurrentRows.bindView(record, log, oneShotContext, position);
+            }
             table = record == null ? null : record.definition();
         }
         dependencies.add(table == null ? name : table.name());
@@ -129,7 +153,7 @@ public final class NameResolver {
     }
 
     private BoundQuery bindTree(SyntaxTree tree) {
-        return new QueryBinder(this, tree, Map.of()).bindQuery(tree.getRoot());
+        return new QueryBinder(this, tree.withExtension(routines), Map.of()).bindQuery(tree.getRoot());
     }
 
     /** Returns the size of what has been bound. */
