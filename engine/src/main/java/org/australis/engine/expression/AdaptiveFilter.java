@@ -1,11 +1,11 @@
 package org.australis.engine.expression;
 
-import org.australis.core.batch.Column;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
 import org.australis.engine.state.RowSelection;
 
 /**

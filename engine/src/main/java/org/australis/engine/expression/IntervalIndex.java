@@ -22,8 +22,8 @@ final class IntervalIndex {
     private static final int BIN_COUNT = 64;
 
     /** An index takes 8 bytes per row, so the cache holds at most 1/128 of the heap. */
-    private static final AtomicReferenceArray<@Nullable Entry> CACHE = new AtomicReferenceArray<>(
-            Math.clamp(Runtime.getRuntime().maxMemory() / 128 / (Long.BYTES * ScratchArrays.MAX_ROW_COUNT), 1, 1 << 13));
+    private static final AtomicReferenceArray<@Nullable Entry> CACHE = new AtomicReferenceArray<>(Math.clamp(
+            Runtime.getRuntime().maxMemory() / 128 / (Long.BYTES * ScratchArrays.MAX_ROW_COUNT), 1, 1 << 13));
 
     private static final class Entry extends WeakReference<Column> {
         final int from;
@@ -50,11 +50,14 @@ final class IntervalIndex {
     IntervalIndex(double[] values, int from, int to) {
         this.from = from;
         wordCount = Math.ceilDiv(to - from, Long.SIZE);
-        Arrays.setAll(binStarts, bin -> DoubleInterval.computeRank(values[from + bin * (to - from) / BIN_COUNT]) ^ Long.MIN_VALUE);
+        Arrays.setAll(
+                binStarts,
+                bin -> DoubleInterval.computeRank(values[from + bin * (to - from) / BIN_COUNT]) ^ Long.MIN_VALUE);
         Arrays.sort(binStarts);
         bitmaps = new long[BIN_COUNT * wordCount];
         for (int offset = 0; offset < to - from; offset++) {
-            bitmaps[findBin(DoubleInterval.computeRank(values[from + offset])) * wordCount + offset / Long.SIZE] |= 1L << offset;
+            bitmaps[findBin(DoubleInterval.computeRank(values[from + offset])) * wordCount + offset / Long.SIZE] |=
+                    1L << offset;
         }
         for (int word = wordCount; word < bitmaps.length; word++) {
             bitmaps[word] |= bitmaps[word - wordCount];

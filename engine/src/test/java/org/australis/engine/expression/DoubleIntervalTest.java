@@ -43,8 +43,12 @@ class DoubleIntervalTest {
         SplittableRandom random = new SplittableRandom(1);
         for (int round = 0; round < 12; round++) {
             double specialRate = round % 3 / 2.0;
-            DoubleSupplier generator = () -> random.nextDouble() < specialRate ? VALUES[random.nextInt(VALUES.length)] : random.nextInt(-200, 200) / 4.0;
-            double[] values = DoubleStream.generate(generator).limit(random.nextInt(400, 2_000)).toArray();
+            DoubleSupplier generator = () -> random.nextDouble() < specialRate
+                    ? VALUES[random.nextInt(VALUES.length)]
+                    : random.nextInt(-200, 200) / 4.0;
+            double[] values = DoubleStream.generate(generator)
+                    .limit(random.nextInt(400, 2_000))
+                    .toArray();
             Column.Doubles column = new Column.Doubles(values, null);
             Batch batch = new Batch(values.length, new long[values.length], new Column[] {column});
             int from = random.nextInt(100);
@@ -57,19 +61,25 @@ class DoubleIntervalTest {
                         createCondition(ScalarFunction.GREATER_OR_EQUAL, COLUMN, low),
                         createCondition(ScalarFunction.LESS_OR_EQUAL, COLUMN, low + random.nextInt(8)));
                 int[] expectedRows = IntStream.range(from, values.length)
-                        .filter(row -> Objects.equals(ReferenceInterpreter.evaluateExpression(predicate, List.of(values[row])), true))
+                        .filter(row -> Objects.equals(
+                                ReferenceInterpreter.evaluateExpression(predicate, List.of(values[row])), true))
                         .toArray();
-                AdaptiveFilter filter = CompiledCondition.compilePredicate(predicate).createFilter(new ErrorCounter());
+                AdaptiveFilter filter =
+                        CompiledCondition.compilePredicate(predicate).createFilter(new ErrorCounter());
                 // The first scan measures the pass rate.
                 for (int scan = 0; scan < 4; scan++) {
-                    assertThat(Arrays.copyOf(rows, filter.selectRows(batch, from, values.length, rows))).as("%s", predicate).isEqualTo(expectedRows);
+                    assertThat(Arrays.copyOf(rows, filter.selectRows(batch, from, values.length, rows)))
+                            .as("%s", predicate)
+                            .isEqualTo(expectedRows);
                 }
             }
             for (double value : values) {
                 long rank = DoubleInterval.computeRank(value);
                 int[] candidates = Arrays.copyOf(rows, index.findCandidates(new DoubleInterval(0, rank, rank), rows));
                 assertThat(IntStream.range(from, values.length)
-                        .allMatch(row -> DoubleInterval.computeRank(values[row]) != rank || Arrays.binarySearch(candidates, row) >= 0)).isTrue();
+                                .allMatch(row -> DoubleInterval.computeRank(values[row]) != rank
+                                        || Arrays.binarySearch(candidates, row) >= 0))
+                        .isTrue();
             }
         }
     }
