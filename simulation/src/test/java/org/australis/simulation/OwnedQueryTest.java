@@ -87,7 +87,7 @@ class OwnedQueryTest {
 
         cluster.executeSql("CREATE OR REPLACE VIEW clean AS SELECT ts FROM readings; DROP VIEW clean");
         assertThat(cluster.executeSql("DROP TABLE labels").results().getFirst().message())
-                .isEqualTo("dropped table labels; purged the owned queries ann_b");
+                .isEqualTo("dropped table labels, with query ann_b");
         fixture.sendLiveRows(0, 2, 1, false);
         script.waitUntilStable(reader, 2);
         assertThat(reader.formatStableValues()).containsExactly("[0.0]", "[1.0]");

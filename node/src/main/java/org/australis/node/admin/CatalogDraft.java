@@ -22,11 +22,8 @@ import org.australis.core.AustralisException;
 import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
-<<<<<<< HEAD
-import org.australis.protocol.security.Principal;
-=======
 import org.australis.engine.plan.QueryPlan;
->>>>>>> main
+import org.australis.protocol.security.Principal;
 import org.australis.sql.QueryPlanner;
 import org.australis.sql.catalog.SqlCatalog;
 import org.jspecify.annotations.Nullable;

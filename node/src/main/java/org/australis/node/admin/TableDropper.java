@@ -25,7 +25,7 @@ import org.australis.ingest.streams.PartitionCaller;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 import org.australis.sql.statement.Statement;
 
-/** Runs DROP TABLE. Only PURGE deletes rows or records, and only CASCADE drops what depends on the table. */
+/** Runs DROP TABLE. Only PURGE deletes rows or records, and only CASCADE drops what depends on the table, except for queries with an owner. */
 record TableDropper(Statement.DropTable statement, CatalogDraft draft, SchemaEditor editor) {
     /** Asks the partitions what {@link #dropTable} needs to know. A closed stream stays closed and gets no row, so the answer stays true. */
     static CompletableFuture<List<StreamStatus>> fetchStreams(
@@ -117,10 +117,13 @@ record TableDropper(Statement.DropTable statement, CatalogDraft draft, SchemaEdi
                 .map(QueryEntry::resolveQueryName)
                 .distinct()
                 .toList();
-        if (!names.isEmpty() && !(statement.cascade() && statement.purge())) {
+        List<String> unownedNames = names.stream()
+                .filter(name -> draft.getSnapshot().get(QueryEntry.KIND, name).settings().owner() == null)
+                .toList();
+        if (!unownedNames.isEmpty() && !(statement.cascade() && statement.purge())) {
             throw new AustralisException(
                     Code.CONFLICT,
-                    "query '" + names.getLast() + "' reads '" + statement.name()
+                    "query '" + unownedNames.getLast() + "' reads '" + statement.name()
                             + "'; drop it with PURGE first, or use CASCADE PURGE");
         }
         names.forEach(name -> editor.dropQuery(new Statement.DropQuery(statement.position(), name, false, true)));
