@@ -26,7 +26,7 @@ class RoutineTest {
             CREATE FUNCTION excess(x DOUBLE, level DOUBLE) RETURNS DOUBLE RETURN GREATEST(x - level, 0);
             CREATE FUNCTION halve(n DOUBLE) RETURNS DOUBLE RETURN excess(n, 0) / 2;
             CREATE FUNCTION shift(ts TIMESTAMP) RETURNS TIMESTAMP RETURN ts + INTERVAL '1' HOUR;
-            CREATE FUNCTION answer() RETURNS INT RETURN 42;
+            CREATE FUNCTION classifier() RETURNS INT RETURN 42;
             CREATE FUNCTION is_odd(n BIGINT) RETURNS BOOLEAN RETURN n & 1 = 1;
             CREATE VIEW features AS SELECT ts, n, x, halve(n) AS half FROM t WHERE path = 'a';
             CREATE MODEL forest INPUT (a DOUBLE, b FLOAT, c INT) OUTPUT (label INT, p0 DOUBLE, p1 DOUBLE)
@@ -38,7 +38,7 @@ class RoutineTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = "==>", textBlock = """
-            SELECT excess(x, 1), HALVE(n), answer() FROM t ==> 1.5,1.5,42 0.0,0.5,42 0.0,null,42
+            SELECT excess(x, 1), HALVE(n), classifier() FROM t ==> 1.5,1.5,42 0.0,0.5,42 0.0,null,42
             SELECT is_odd(n), halve(SUM(x)) FROM t WHERE excess(x, -5) > 3 GROUP BY is_odd(n), ts ==> true,1.25 null,0.5
             SELECT COUNT(*) OVER (ORDER BY shift(ts) RANGE INTERVAL '1' DAY PRECEDING) FROM t ==> 1 2 2
             """)

@@ -107,7 +107,8 @@ public final class SyntaxTree {
     }
 
     public static boolean isReservedWord(String upperCaseWord) {
-        return SqlParser.create("", CONFIG).getMetadata().isReservedWord(upperCaseWord);
+        return !TokenRewriter.UNPARSED_FUNCTIONS.contains(upperCaseWord)
+                && SqlParser.create("", CONFIG).getMetadata().isReservedWord(upperCaseWord);
     }
 
     public ExpressionExtension getExtension() {

@@ -36,8 +36,9 @@ final class TokenRewriter {
             NULL OF OFFSET ON ONLY OR ORDER OUTER OVER PARTITION QUALIFY RANGE RECURSIVE RIGHT ROW ROWS SELECT SIMILAR \
             SYMMETRIC SYSTEM_TIME TABLE TABLESAMPLE THEN TO TRAILING TRUE UNION UNKNOWN USING VALUES WHEN WHERE WINDOW WITH""".split(" "));
     private static final Set<String> FUNCTIONS_OF_A_UNIT = Set.of("EXTRACT", "TIMESTAMPADD", "TIMESTAMPDIFF");
-    /** Calcite reserves these, but parses no call of them. */
-    private static final Set<String> UNPARSED_FUNCTIONS = Set.of("CORR", "REGR_INTERCEPT", "REGR_R2", "REGR_SLOPE");
+    /** Calcite reserves these, but parses no ordinary call of them. */
+    static final Set<String> UNPARSED_FUNCTIONS =
+            Set.of("CLASSIFIER", "CORR", "REGR_INTERCEPT", "REGR_R2", "REGR_SLOPE");
 
     private static final Set<String> CAST_FUNCTIONS = Set.of("CAST", "TRY_CAST");
 
