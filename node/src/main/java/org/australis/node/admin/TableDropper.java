@@ -118,7 +118,11 @@ record TableDropper(Statement.DropTable statement, CatalogDraft draft, SchemaEdi
                 .distinct()
                 .toList();
         List<String> unownedNames = names.stream()
-                .filter(name -> draft.getSnapshot().get(QueryEntry.KIND, name).settings().owner() == null)
+                .filter(name -> draft.getSnapshot()
+                                .get(QueryEntry.KIND, name)
+                                .settings()
+                                .owner()
+                        == null)
                 .toList();
         if (!unownedNames.isEmpty() && !(statement.cascade() && statement.purge())) {
             throw new AustralisException(
