@@ -14,6 +14,7 @@ import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.LoopBudget;
+import org.australis.dataflow.step.QueryLoad;
 import org.australis.dataflow.step.StepCostEstimator;
 import org.australis.dataflow.step.StepResources;
 import org.australis.dataflow.step.WaitReason;
@@ -49,9 +50,11 @@ final class StepExecutor {
     private static final class Request {
         final LaneStep step;
         final StepPriority priority;
+        long requestNanos;
         long waitingBytes;
 
-        Request(LaneStep step, StepPriority priority) {
+        Request(LaneStep step, StepPriority priority, long requestNanos) {
+            this.requestNanos = requestNanos;
             this.step = step;
             this.priority = priority;
         }
@@ -109,7 +112,7 @@ final class StepExecutor {
         if (previous != null && !previous.priority.isBacklog()) {
             return;
         }
-        Request request = new Request(step, listener.findPriority(step.getLane()));
+        Request request = new Request(step, findPriority(step), clock.monotonicNanos());
         if (previous == null || !request.priority.isBacklog()) {
             putRequest(request);
             requestTurn(request);
@@ -119,6 +122,17 @@ final class StepExecutor {
     /** Makes the running steps end soon. Their operators are then unusable. */
     void cancelSteps() {
         workerRuns.values().forEach(run -> run.operators().cancel());
+    }
+
+    private StepPriority findPriority(LaneStep step) {
+        StepPriority priority = listener.findPriority(step.getLane());
+        return priority.isBacklog()
+                ? priority
+                : new StepPriority(false, resources.shares().computeOrder(getQueryLoad(step), priority.order()));
+    }
+
+    private static QueryLoad getQueryLoad(LaneStep step) {
+        return step.getState().getProgram().getStage().costMeter().getQueryLoad();
     }
 
     private void putRequest(Request request) {
@@ -146,7 +160,15 @@ final class StepExecutor {
 
     private void requestTurn(Request request) {
         long order = request.priority.order();
-        if (request.priority.isBacklog()) {
+        long throttleNanos = getQueryLoad(request.step).computeThrottleNanos(clock.monotonicNanos());
+        if (throttleNanos > 0) {
+            scheduler.schedule(throttleNanos, () -> {
+                if (checkRequest(request, null)) {
+                    request.requestNanos = clock.monotonicNanos();
+                    requestTurn(request);
+                }
+            });
+        } else if (request.priority.isBacklog()) {
             resources
                     .backgroundSlots()
                     .acquire(
@@ -176,6 +198,12 @@ final class StepExecutor {
         if (backlogSlot == null && !step.isStarted() && resources.liveSlots().isMemoryScarce()) {
             listener.onWait(step.getLane(), WaitReason.MEMORY);
             requestWorker(request, false);
+        } else if (backlogSlot == null && resources.shares().checkAboveShare(getQueryLoad(step), estimatedNanos)) {
+            resources.deprioritizedSlots().acquire(request.priority.order(), false, slot -> {
+                if (checkRequest(request, slot)) {
+                    runOnWorker(request, slot::runOnWorker, false);
+                }
+            });
         } else if (loopBudget.canRunStep(
                 getCost(request).estimateNanos(step.getRowCount(), step.getPosition(), step.getEnd()))) {
             releaseSlot(backlogSlot);
@@ -279,12 +307,15 @@ final class StepExecutor {
             getCost(request).recordStep(rowCount, result.durationNanos());
             step.getState().getProgram().getStage().costMeter().recordChunk(rowCount, result.durationNanos());
 
+            getQueryLoad(step).chargeStep(result.durationNanos(), clock.monotonicNanos());
             LaneStep.Chunk chunk = result.chunk().orElseThrow();
             long previousStateBytes = step.getState().getStateBytes();
             step.endChunk(chunk.boundary());
             resources.memory().recordGrowth(step.getState().getStateBytes() - previousStateBytes);
             if (request.priority.isBacklog()) {
                 admission.recordProgress(step.getState());
+            } else {
+                resources.shares().recordStep(getQueryLoad(step), request.requestNanos, result.durationNanos());
             }
             listener.onChunk(step, chunk);
         }

@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.QueryOwner;
 import org.australis.catalog.metadata.QuerySettings;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.VersionSpan;
@@ -109,6 +110,7 @@ final class QueryCreator {
                 ? options.resolveKeyColumns(plan)
                 : VersionPlanner.resolveKeyColumns(oldVersion, options, plan.schema());
         return statement.position().locateErrors(() -> {
+            QueryOwner owner = OwnedQueries.admitVersion(draft, statement.name(), plan);
             requireLoadedReferenceTables(plan);
             ReferenceMemory.checkQuery(plan, draft.getSnapshot());
             long start = inputTimes.resolveStart(startOption, plan, draft);
@@ -121,7 +123,7 @@ final class QueryCreator {
                     plan,
                     keyColumns,
                     start,
-                    createSettings(options),
+                    createSettings(options).withOwner(owner),
                     assignment.scans(),
                     assignment.stages());
         });
@@ -129,7 +131,7 @@ final class QueryCreator {
 
     static QuerySettings createSettings(QueryOptions options) {
         return new QuerySettings(
-                options.maxDelayNanos(), options.retentionNanos(), options.fallback(), options.declaredOptions());
+                options.maxDelayNanos(), options.retentionNanos(), options.fallback(), options.declaredOptions(), null);
     }
 
     /** Describes the query as it would be created now. */
