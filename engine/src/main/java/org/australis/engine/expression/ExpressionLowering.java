@@ -13,10 +13,12 @@ import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
 import org.australis.engine.expression.function.Astronomy;
+import org.australis.engine.expression.function.BitOperations;
 import org.australis.engine.expression.function.Comparisons;
 import org.australis.engine.expression.function.DoubleArithmetic;
 import org.australis.engine.expression.function.GalacticCoordinates;
 import org.australis.engine.expression.function.Healpix;
+import org.australis.engine.expression.function.JsonValues;
 import org.australis.engine.expression.function.LikePattern;
 import org.australis.engine.expression.function.RegularExpression;
 import org.australis.engine.expression.function.Sexagesimal;
@@ -26,6 +28,7 @@ import org.australis.engine.expression.function.TimestampField;
 import org.australis.engine.expression.function.TimestampFormat;
 import org.australis.engine.expression.function.Transcendentals;
 import org.australis.engine.expression.function.WideArithmetic;
+import org.australis.engine.model.Model;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +115,27 @@ final class ExpressionLowering {
             case POWER_V1 -> library.callMethod(StrictMath.class, "pow");
             case DEGREES -> library.callMethod(StrictMath.class, "toDegrees");
             case RADIANS -> library.callMethod(StrictMath.class, "toRadians");
+            case BITAND -> library.callMethod(BitOperations.class, "computeAnd");
+            case BITOR -> library.callMethod(BitOperations.class, "computeOr");
+            case BITXOR -> library.callMethod(BitOperations.class, "computeXor");
+            case SHIFTLEFT -> library.callMethod(BitOperations.class, "shiftLeft");
+            case SHIFTRIGHT -> library.callMethod(BitOperations.class, "shiftRight");
+            case FLOOR_TO_MONTHS ->
+                createCall(
+                        TimestampField.class,
+                        "floorToMonths",
+                        first.term(),
+                        operands.get(1).term());
+            // A missing value is no failure.
+            case JSON_VALUE ->
+                new Term.Control(
+                        Term.Control.Kind.CASE,
+                        List.of(
+                                library.callMethod(JsonValues.class, "hasScalar"),
+                                library.callMethod(JsonValues.class, "extractScalar"),
+                                new Term.Null(Text.class)),
+                        Text.class);
+            case ML_PREDICT -> lowerPrediction(operands);
             case CONCAT -> reduceOperands(TextFunctions.class, "concatenate", operands, DataType.VARCHAR);
             case UPPER -> library.callMethod(TextFunctions.class, "convertToUpperCase");
             case LOWER -> library.callMethod(TextFunctions.class, "convertToLowerCase");
@@ -169,6 +193,17 @@ final class ExpressionLowering {
             arguments.add(coerce(operands.get(index), isCondition ? DataType.BOOLEAN : type));
         }
         return new Term.Control(Term.Control.Kind.CASE, arguments, Terms.getJavaType(type));
+    }
+
+    private static Term lowerPrediction(List<Operand> operands) {
+        Model model = Model.compileFile(Model.decodeFile(
+                ((Term.Constant) operands.get(1).term()).value().toString()));
+        List<Term> values = coerceAll(operands.subList(3, operands.size()), DataType.DOUBLE);
+        Term features = createCall(Model.class, "createFeatures", values.getFirst());
+        for (Term value : values.subList(1, values.size())) {
+            features = createCall(Model.class, "appendFeature", features, value);
+        }
+        return createCall(Model.class, "predictValue", model, operands.get(2).term(), features);
     }
 
     private static Term lowerLike(List<Operand> operands) {

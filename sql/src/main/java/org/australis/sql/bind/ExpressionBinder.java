@@ -121,7 +121,7 @@ public final class ExpressionBinder {
             tree.getTermBudget().addText(text.getValueAs(String.class), position);
         }
         boolean isColumn = node instanceof SqlIdentifier name && name.isSimple() && scope.hasName(name.getSimple());
-        Expression constant = isColumn ? null : tree.getExtension().tryBind(node, this::bindExpression);
+        Expression constant = isColumn ? null : tree.getExtension().tryBind(tree, node, this::bindExpression);
         Expression expression = constant != null ? constant : bindNode(node, position);
         depth--;
         return expression;
@@ -249,11 +249,11 @@ public final class ExpressionBinder {
 
     /**
      * Calcite and Flink give || the precedence of *, and IS DISTINCT FROM that of =. PostgreSQL and DuckDB put them below + and
-     * below =.
+     * below =. They also put & below +, unlike Calcite.
      */
     private void refuseAmbiguousPrecedence(SqlCall call) {
         List<String> ambiguousOperators = call.isA(SqlKind.BINARY_ARITHMETIC)
-                ? List.of("||")
+                ? List.of("||", "&")
                 : call.isA(COMPARISON_KINDS) ? List.of("IS DISTINCT FROM", "IS NOT DISTINCT FROM") : List.of();
         for (SqlNode operand : call.getOperandList()) {
             if (operand instanceof SqlCall inner

@@ -8,12 +8,17 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.plan.RecordSchema;
 import org.australis.sql.time.AlertTimingAnalysis;
 import org.australis.sql.time.RowTimes;
 import org.jspecify.annotations.Nullable;
 
-/** The stable record of a query as a stream table. Its last column is the result time, which {@code *} omits. */
-public record RecordTable(TableDefinition definition, RowTimes times) {
+/**
+ * The stable record of a query as a stream table. Its last column is the result time, which {@code *} omits.
+ *
+ * @param plan that of the query's last version
+ */
+public record RecordTable(TableDefinition definition, RowTimes times, QueryPlan plan) {
     /** Precedes the query's name in that of the table. A statement needs it only if a table or view has the query's name. */
     public static final String NAME_PREFIX = "records.";
 
@@ -26,7 +31,7 @@ public record RecordTable(TableDefinition definition, RowTimes times) {
      * @param catalog resolves the tables of the plans. If one has been dropped, only the result time is a time column.
      */
     public static RecordTable describeRecord(String queryName, List<QueryPlan> plans, SqlCatalog catalog) {
-        Schema columns = plans.getFirst().schema();
+        Schema columns = RecordSchema.mergeSchemas(plans);
         String timeName = TIME_COLUMN_NAME;
         for (int suffix = 0; columns.indexOf(timeName) >= 0; suffix++) {
             timeName = TIME_COLUMN_NAME + suffix;
@@ -43,14 +48,15 @@ public record RecordTable(TableDefinition definition, RowTimes times) {
                 .flatMap(plan -> plan.scans().stream())
                 .allMatch(scan -> {
                     TableDefinition table = catalog.findTable(scan.table());
-                    return table != null && table.schema().equals(scan.findTableSchema());
+                    return table != null && table.schema().startsWith(scan.findTableSchema());
                 });
         return new RecordTable(
                 definition,
                 hasAllTables
                         ? AlertTimingAnalysis.deriveRecordTimes(
                                 plans, name -> Objects.requireNonNull(catalog.findTable(name)))
-                        : RowTimes.forTable(definition));
+                        : RowTimes.forTable(definition),
+                plans.getLast());
     }
 
     /** Returns the name of the query whose record {@code tableName} is, or null for any other table. */
