@@ -11,7 +11,6 @@ import org.australis.core.io.Environment;
 import org.australis.core.io.Futures;
 import org.australis.core.io.HeapBudget;
 import org.australis.ingest.replication.Member;
-import org.australis.ingest.replication.PacedTask;
 import org.australis.ingest.replication.Primary;
 import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.SourceMessage;
@@ -28,8 +27,8 @@ final class BacklogQueue {
     private static final Logger LOG = LoggerFactory.getLogger(BacklogQueue.class);
     /** Only very large segments, or sources that ignore their credit, reach this. Further segments are deferred. */
     private static final long MAX_QUEUED_BYTES = 2L * SourceMessage.MAX_SEGMENT_BYTES;
-    /** One step admits this fraction of a connection's credit, so that the loop's time slices bound the delay of live segments. */
-    private static final int STEPS_PER_CREDIT = 64;
+    /** One task admits this fraction of a connection's credit, so that the loop's time slices bound the delay of live segments. */
+    private static final int TASKS_PER_CREDIT = 64;
 
     private record QueuedSegment(Session session, SourceMessage.Segment message, int byteCount) {}
 
@@ -40,9 +39,10 @@ final class BacklogQueue {
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final Deque<QueuedSegment> segments = new ArrayDeque<>();
     private final HeapBudget.Account account;
-    private final PacedTask admissionTask;
     /** {@link Primary#getLiveByteCount} at the last commit of backlog, which may be of an earlier term. */
     private long countedLiveBytes;
+
+    private boolean admissionScheduled;
 
     /** {@code admitter} sends the receipt of a segment, whether or not {@code member} is the primary. */
     BacklogQueue(Environment environment, Member member, BiConsumer<Session, SourceMessage.Segment> admitter) {
@@ -50,7 +50,6 @@ final class BacklogQueue {
         this.member = member;
         account = environment.heap().openAccount(HeapBudget.Holder.INGEST_BACKLOG);
         this.admitter = admitter;
-        admissionTask = new PacedTask(environment, this::tryAdmitSegments);
     }
 
     List<Session> listSessions() {
@@ -91,8 +90,9 @@ final class BacklogQueue {
     }
 
     void scheduleAdmission() {
-        if (!segments.isEmpty() && getAvailableBytes() > 0) {
-            admissionTask.scheduleSteps();
+        if (!admissionScheduled && !segments.isEmpty() && getAvailableBytes() > 0) {
+            admissionScheduled = true;
+            environment.scheduler().execute(this::admitSegments);
         }
     }
 
@@ -118,8 +118,9 @@ final class BacklogQueue {
         return member.isCongested() ? 0 : window.getAvailableBytes(primary.isReplicating());
     }
 
-    private boolean tryAdmitSegments() {
-        long maxBytes = Math.min(getAvailableBytes(), environment.capacities().creditBytes() / STEPS_PER_CREDIT);
+    private void admitSegments() {
+        admissionScheduled = false;
+        long maxBytes = Math.min(getAvailableBytes(), environment.capacities().creditBytes() / TASKS_PER_CREDIT);
         long byteCount = 0;
         while (byteCount < maxBytes && !segments.isEmpty()) {
             QueuedSegment segment = segments.removeFirst();
@@ -131,7 +132,7 @@ final class BacklogQueue {
         if (primary != null && byteCount > 0) {
             awaitCommit(primary, byteCount);
         }
-        return !segments.isEmpty() && getAvailableBytes() > 0;
+        scheduleAdmission();
     }
 
     private void admitSegment(QueuedSegment segment) {

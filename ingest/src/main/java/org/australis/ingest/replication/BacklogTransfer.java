@@ -83,7 +83,7 @@ final class BacklogTransfer {
         this.round = round;
         this.failureListener = failureListener;
         roundSession = session;
-        task = new PacedTask(replica.endpoint.environment(), this::runStep);
+        task = new PacedTask(replica.endpoint, this::runStep);
         memory = replica.transferMemory.openShare(backupName, task::scheduleSteps);
         startNanos = replica.endpoint.monotonicNanos();
     }

@@ -44,7 +44,7 @@ final class Backup {
         this.store = replica.store;
         this.session = session;
         this.lead = lead;
-        appendTask = new PacedTask(replica.endpoint.environment(), this::tryAppendBlock);
+        appendTask = new PacedTask(replica.endpoint, this::tryAppendBlock);
         replica.truncateAfter(commonIndex);
         if (commonIndex < lead.commitIndex() && !lead.newcomer()) {
             replica.setConfirmationNeeded(true);
