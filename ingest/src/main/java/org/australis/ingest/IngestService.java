@@ -21,6 +21,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.schema.TableDefinition;
+import org.australis.ingest.admission.FallbackReceiverHost;
 import org.australis.ingest.admission.SourceAcceptor;
 import org.australis.ingest.admission.SourceGateway;
 import org.australis.ingest.log.UnprovenChunks;
@@ -58,6 +59,7 @@ public final class IngestService implements LocalPartitions {
     private final TransferMemory transferMemory;
     private final CopyDirectories directories;
     private final DiskProbe diskProbe;
+    private final FallbackReceiverHost fallbackReceivers;
     private final Map<PartitionId, HostedPartition> partitions = new LinkedHashMap<>();
     /** The latest entry that the catalog or a peer has reported, for each partition whose table is known. */
     private final Map<PartitionId, PartitionEntry> entries = new HashMap<>();
@@ -85,6 +87,7 @@ public final class IngestService implements LocalPartitions {
         transferMemory = new TransferMemory(endpoint.capacities(), endpoint.heap());
         directories = new CopyDirectories(endpoint.environment());
         diskProbe = new DiskProbe(endpoint.environment());
+        fallbackReceivers = new FallbackReceiverHost(endpoint, catalog, maxChunkBytes);
     }
 
     public void start() {
@@ -93,6 +96,7 @@ public final class IngestService implements LocalPartitions {
                 .listen(
                         Service.SOURCE,
                         session -> new SourceAcceptor(router, new SiteAuthorizer(catalog, session.getPrincipal())));
+        fallbackReceivers.start();
         Rpc rpc = endpoint.rpc();
         rpc.register(Probes.PROBE, this::handleProbe);
         rpc.register(
@@ -151,7 +155,8 @@ public final class IngestService implements LocalPartitions {
     @Override
     public @Nullable PartitionView findPartition(PartitionId id) {
         HostedPartition partition = partitions.get(id);
-        return partition == null ? null : partition.findView();
+        PartitionView view = partition == null ? null : partition.findView();
+        return view != null ? view : fallbackReceivers.findView(id);
     }
 
     @Override
@@ -438,7 +443,7 @@ public final class IngestService implements LocalPartitions {
             return entry == null
                     ? null
                     : new MemberMessage.Status(
-                            entry.epoch(), entry.listReceivers(catalog.getSnapshot()), Term.NONE, Term.NONE);
+                            entry.epoch(), entry.listReceivers(catalog.getSnapshot()), Term.NONE, Term.NONE, false);
         }
     }
 }

@@ -76,6 +76,8 @@ class ProtocolAuthorizationTest extends AuthorizationFixture {
             Service.FALLBACK,
             "admin read",
             Service.SOURCE,
+            "admin ingest",
+            Service.FALLBACK_SOURCE,
             "admin ingest");
     private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
     private static final String ADMITTED = "admitted";

@@ -49,18 +49,20 @@ final class MemberConnection {
     private Term primaryTerm = Term.NONE;
     private @Nullable Term followedTerm;
 
+    private boolean readable;
     private int declaredStreamCount;
     private long nextHeartbeatNanos;
     private long lastCopiedId;
 
-    MemberConnection(Endpoint endpoint, String name, String table, String region, Listener listener) {
+    /** {@code service} is {@code SOURCE}, or {@code FALLBACK_SOURCE} for a node that only gets copies and heartbeats. */
+    MemberConnection(Endpoint endpoint, String name, Service service, String table, String region, Listener listener) {
         this.endpoint = endpoint;
         this.name = name;
         this.table = table;
         this.region = region;
         this.listener = listener;
         inHomeRegion = endpoint.config().listNodeNames(region).contains(name);
-        liveSession = endpoint.messenger().connect(name, Service.SOURCE, TrafficClass.LIVE, new Handler(true));
+        liveSession = endpoint.messenger().connect(name, service, TrafficClass.LIVE, new Handler(true));
     }
 
     /** Returns the term in which the member is the primary, or {@link Term#NONE}. */
@@ -80,6 +82,11 @@ final class MemberConnection {
     /** Returns whether the member's frames arrive. Neither late receipts nor a delay of this process count. */
     boolean isReachable() {
         return liveSession.getSilenceNanos() < MemberMessage.computeSilenceLimit(endpoint.timeouts());
+    }
+
+    /** Returns whether the node is reachable, and scans can read the live segments that it gets. */
+    boolean isReadable() {
+        return readable && isReachable();
     }
 
     /** Sends a segment with its origin, or returns false for lack of credit. */
@@ -180,6 +187,7 @@ final class MemberConnection {
             if (live && message instanceof MemberMessage.Status status) {
                 primaryTerm = status.primaryTerm();
                 followedTerm = status.followedTerm();
+                readable = status.isReadable();
             } else if (!live && message instanceof MemberMessage.Receipt && !backlogSizes.isEmpty()) {
                 backlogBytes -= backlogSizes.removeFirst();
             } else if (message instanceof MemberMessage.Credit credit) {
@@ -199,6 +207,7 @@ final class MemberConnection {
                 primaryTerm = Term.NONE;
 
                 declaredStreamCount = 0;
+                readable = false;
                 lastCopiedId = 0;
             } else {
                 backlogSizes.clear();

@@ -15,6 +15,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.time.SpanSet;
 import org.australis.protocol.source.Hole;
@@ -23,6 +24,7 @@ import org.australis.protocol.source.PendingSpan;
 import org.australis.protocol.source.SourceMessage;
 import org.australis.protocol.source.Term;
 import org.australis.transport.Endpoint;
+import org.australis.transport.session.Service;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +47,7 @@ final class PartitionChannel implements MemberConnection.Listener {
     private final HistoryDetector historyDetector = new HistoryDetector();
     private final HoleMonitor holeMonitor;
     private final SegmentJoiner joiner;
+    private final FallbackCopies fallbackCopies;
     private final SequencedMap<Long, PendingSegment> unfinishedSegments = new LinkedHashMap<>();
     /** The unfinished segments that are still live, whether or not they have been sent. */
     private final NavigableMap<Long, PendingSegment> liveSegments = new TreeMap<>();
@@ -87,6 +90,7 @@ final class PartitionChannel implements MemberConnection.Listener {
         this.table = table;
         this.region = region;
         joiner = new SegmentJoiner(endpoint.capacities(), timeColumn);
+        fallbackCopies = new FallbackCopies(endpoint, table, region);
         addMembers(memberNames);
     }
 
@@ -97,7 +101,8 @@ final class PartitionChannel implements MemberConnection.Listener {
     /** Connects to more nodes. Those that are not members say who is. */
     void addMembers(List<String> names) {
         for (String name : names) {
-            members.computeIfAbsent(name, _ -> new MemberConnection(endpoint, name, table, region, this));
+            members.computeIfAbsent(
+                    name, _ -> new MemberConnection(endpoint, name, Service.SOURCE, table, region, this));
         }
     }
 
@@ -114,9 +119,7 @@ final class PartitionChannel implements MemberConnection.Listener {
     /** Sends a copy of a segment that is not pending. The primary gets one too, since scans read from it first. */
     void offerSegment(SourceMessage.Segment message) {
         message.streams().stream().filter(streamSet::add).forEach(streams::add);
-        members.values().stream()
-                .filter(member -> member.equals(primary) || needsCopies(member))
-                .forEach(member -> member.trySendCopy(message));
+        listLiveReceivers().forEach(member -> member.trySendCopy(message));
     }
 
     /** Forgets a segment that is complete or cancelled. */
@@ -142,6 +145,7 @@ final class PartitionChannel implements MemberConnection.Listener {
             pausedResendNanos = endpoint.monotonicNanos() + endpoint.timeouts().retryIntervalNanos();
             requeuePausedSegments(1);
         }
+        fallbackCopies.poll(members.values().stream().anyMatch(MemberConnection::isReadable));
         sendSegments();
         for (MemberConnection member : members.values()) {
             if (!member.equals(primary) || !hasUnsentSegments()) {
@@ -151,15 +155,12 @@ final class PartitionChannel implements MemberConnection.Listener {
         // Demand lets a remote member replace the home region, so only the member that should commit hears of it.
         MemberConnection demandTarget = hasReachablePrimary() ? primary : findReachableBackup();
         boolean isWaiting = hasUnsentSegments() || !sentSegments.isEmpty() || !commitTracker.isEmpty();
-        for (MemberConnection member : members.values()) {
-            if (member.equals(primary) || needsCopies(member)) {
-                member.sendHeartbeat(streams, isWaiting && member.equals(demandTarget));
-            }
-        }
+        listLiveReceivers().forEach(member -> member.sendHeartbeat(streams, isWaiting && member.equals(demandTarget)));
     }
 
     void close() {
         closed = true;
+        fallbackCopies.close();
         members.values().forEach(MemberConnection::close);
     }
 
@@ -367,6 +368,17 @@ final class PartitionChannel implements MemberConnection.Listener {
                 member.sendCopies(liveSegments);
             }
         }
+        MemberConnection fallbackReceiver = fallbackCopies.findReceiver();
+        if (fallbackReceiver != null) {
+            fallbackReceiver.sendCopies(liveSegments);
+        }
+    }
+
+    private List<MemberConnection> listLiveReceivers() {
+        return Stream.concat(
+                        members.values().stream().filter(member -> member.equals(primary) || needsCopies(member)),
+                        Stream.ofNullable(fallbackCopies.findReceiver()))
+                .toList();
     }
 
     /** The failure of a remote primary would take a WAN round trip longer to detect, so no member depends on one. */

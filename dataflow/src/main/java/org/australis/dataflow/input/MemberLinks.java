@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.input.wire.InputRequest;
 import org.australis.dataflow.input.wire.StreamGroup;
 import org.australis.ingest.log.StreamSet;
+import org.australis.protocol.source.FallbackReceivers;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,14 @@ final class MemberLinks {
     private final Substitutes substitutes;
     private TableStreams table;
     private InputDemand demand;
+    private List<String> members = List.of();
+
+    /** The members, and in the home region the {@link FallbackReceivers} while no member answers. */
     private List<String> candidates = List.of();
+
+    /** When a member last answered, on the failure detector's clock. */
+    private long memberResponseNanos;
+
     private String mainNode = "";
     private long mainResponseNanos;
 
@@ -67,15 +76,16 @@ final class MemberLinks {
         this.listener = listener;
         substitutes = new Substitutes(2 * endpoint.timeouts().failureTimeoutNanos());
         mainResponseNanos = endpoint.monotonicNanos();
+        memberResponseNanos = endpoint.messenger().getObserverNanos();
     }
 
     /** Returns the members and standbys, in order of preference. */
     List<String> getCandidates() {
-        return candidates;
+        return members;
     }
 
     void setCandidates(List<String> nodeNames) {
-        candidates = nodeNames;
+        members = nodeNames;
     }
 
     InputDemand getDemand() {
@@ -141,6 +151,7 @@ final class MemberLinks {
     void updateLinks(StreamSet streams, long from, long dueFrontier, LiveSpans liveSpans) {
         long now = endpoint.monotonicNanos();
         retireOutdatedLinks();
+        updateCandidates();
         Function<MemberLink, StreamSet> lackFinder = link -> StreamSet.intersectSets(
                 streams,
                 liveSpans.findLackingStreams(
@@ -185,6 +196,26 @@ final class MemberLinks {
     void close() {
         closeLinks(linksByNode.values(), _ -> true);
         closeLinks(outdatedLinks, _ -> true);
+    }
+
+    private void updateCandidates() {
+        long now = endpoint.messenger().getObserverNanos();
+        if (members.isEmpty()
+                || !partition.region().equals(endpoint.region())
+                || members.stream().map(linksByNode::get).anyMatch(link -> link != null && isResponsive(link))) {
+            memberResponseNanos = now;
+        }
+        if (now - memberResponseNanos <= FallbackReceivers.computeSilenceLimit(endpoint.timeouts())) {
+            candidates = members;
+        } else {
+            candidates = Stream.concat(
+                            members.stream(),
+                            FallbackReceivers.listCandidates(endpoint.config(), partition.table(), partition.region())
+                                    .stream())
+                    .distinct()
+                    .toList();
+            startSearch();
+        }
     }
 
     private boolean isSearching() {

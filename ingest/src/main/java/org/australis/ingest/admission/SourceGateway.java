@@ -51,6 +51,7 @@ public final class SourceGateway {
     private final Map<String, Long> receiptIndexes = new HashMap<>();
 
     private Term followedTerm = Term.NONE;
+    private boolean isReadable;
 
     /** A session that gets announcements. */
     private static final class Watcher {
@@ -70,9 +71,12 @@ public final class SourceGateway {
         pendingSpanPoller = new PendingSpanPoller(environment.scheduler());
     }
 
-    /** Tells the sources if this member has lost or regained contact with the primary. */
+    /** Tells the sources if this member has lost or regained contact with the primary, or with the scans. */
     public void updateIsolation() {
-        if (!followedTerm.equals(member.getFollowedTerm())) {
+        boolean wasReadable = isReadable;
+        isReadable =
+                member.isReadable() && !member.getStore().getView().getStreams().isEmpty();
+        if (isReadable != wasReadable || !followedTerm.equals(member.getFollowedTerm())) {
             followedTerm = member.getFollowedTerm();
             announceStatus();
         }
@@ -343,6 +347,7 @@ public final class SourceGateway {
                 member.getEntry().epoch(),
                 member.listReceivers(),
                 primary == null ? Term.NONE : primary.getTerm(),
-                followedTerm);
+                followedTerm,
+                isReadable);
     }
 }

@@ -69,6 +69,7 @@ public final class MemberView implements PartitionView {
     private List<MemberStream> committedStreams = List.of();
     private StreamRuns<ReceivedInput> inputs = new StreamRuns<>();
     private long consumerFloor = Timestamps.BEGINNING;
+    private boolean isCopyOfLog = true;
 
     MemberView(PartitionStore store, Environment environment) {
         this.store = store;
@@ -248,6 +249,11 @@ public final class MemberView implements PartitionView {
         }
     }
 
+    /** Makes the view report no committed input, because the store is no copy of the partition's log. */
+    public void disableCommittedFrontiers() {
+        isCopyOfLog = false;
+    }
+
     public long getConsumerFloor() {
         return consumerFloor;
     }
@@ -412,7 +418,9 @@ public final class MemberView implements PartitionView {
 
         @Override
         public long getCommittedFrontier() {
-            return store.getCommitted().getStream(index).getCoverage().getFrontier();
+            return isCopyOfLog
+                    ? store.getCommitted().getStream(index).getCoverage().getFrontier()
+                    : Timestamps.BEGINNING;
         }
 
         @Override

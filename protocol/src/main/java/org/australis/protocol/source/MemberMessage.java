@@ -36,7 +36,8 @@ public sealed interface MemberMessage {
                         reader.readVarLong(),
                         reader.readList(WireReader::readString),
                         Term.read(reader),
-                        Term.read(reader));
+                        Term.read(reader),
+                        reader.readBoolean());
             case RECEIPT ->
                 new Receipt(
                         reader.readVarLong(),
@@ -57,8 +58,10 @@ public sealed interface MemberMessage {
      *
      * @param primaryTerm the term in which the sender is the primary, or {@link Term#NONE}
      * @param followedTerm the term of the primary that the sender has just heard from, or {@link Term#NONE}
+     * @param isReadable whether scans can read the live segments that the sender gets
      */
-    record Status(long epoch, List<String> members, Term primaryTerm, Term followedTerm) implements MemberMessage {
+    record Status(long epoch, List<String> members, Term primaryTerm, Term followedTerm, boolean isReadable)
+            implements MemberMessage {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.STATUS);
@@ -66,6 +69,7 @@ public sealed interface MemberMessage {
             writer.writeList(members, WireWriter::writeString);
             primaryTerm.write(writer);
             followedTerm.write(writer);
+            writer.writeBoolean(isReadable);
         }
     }
 

@@ -27,7 +27,9 @@ public enum Service {
     /** The tentative output of a fallback head, with the messages of {@link #FEED}. A subscription requests the head. */
     FALLBACK(Permission.READ),
     /** Ranges of immutable files. */
-    FILE_TRANSFER;
+    FILE_TRANSFER,
+    /** Live copies and heartbeats of a source that reaches no member, with the messages of {@link #SOURCE}. */
+    FALLBACK_SOURCE(Permission.INGEST);
 
     private final Permission permission;
 
