@@ -50,6 +50,9 @@ public final class Source implements AutoCloseable {
                 options.holeListener(),
                 options.pauseHandler(),
                 options.rowAssertion());
+        if (options.failsWithoutSpace()) {
+            sender.failWithoutSpace();
+        }
         List<CompletableFuture<Void>> recoveredSegments = new ArrayList<>();
         sender.visitPendingSegments((acknowledgement, byteCount) -> {
             recoveredSegments.add(Futures.recoverError(acknowledgement, AustralisException.Code.TRIMMED, _ -> {}));

@@ -19,16 +19,27 @@ import org.slf4j.LoggerFactory;
  *     the source no longer has, as after a restore of all nodes
  * @param pauseHandler null to have segments of paused streams refused
  * @param rowAssertion which segments a stream accepts before its restore time
+ * @param failsWithoutSpace whether a segment for which the cluster lacks disk space fails with UNAVAILABLE, instead of waiting
  */
 public record SourceOptions(
         long maxUnacknowledgedBytes,
         @Nullable Path spoolDirectory,
         Consumer<Hole> holeListener,
         @Nullable PauseHandler pauseHandler,
-        RowAssertion rowAssertion) {
+        RowAssertion rowAssertion,
+        boolean failsWithoutSpace) {
     public static final long DEFAULT_MAX_SPOOL_BYTES = 16L << 30;
 
     private static final Logger LOG = LoggerFactory.getLogger(Source.class);
+
+    public SourceOptions(
+            long maxUnacknowledgedBytes,
+            @Nullable Path spoolDirectory,
+            Consumer<Hole> holeListener,
+            @Nullable PauseHandler pauseHandler,
+            RowAssertion rowAssertion) {
+        this(maxUnacknowledgedBytes, spoolDirectory, holeListener, pauseHandler, rowAssertion, false);
+    }
 
     /** Creates options that log each hole and have no pause handler. */
     public SourceOptions(long maxUnacknowledgedBytes, @Nullable Path spoolDirectory) {
@@ -41,11 +52,13 @@ public record SourceOptions(
     }
 
     public SourceOptions withHoleListener(Consumer<Hole> listener) {
-        return new SourceOptions(maxUnacknowledgedBytes, spoolDirectory, listener, pauseHandler, rowAssertion);
+        return new SourceOptions(
+                maxUnacknowledgedBytes, spoolDirectory, listener, pauseHandler, rowAssertion, failsWithoutSpace);
     }
 
     public SourceOptions withPauseHandler(PauseHandler handler) {
-        return new SourceOptions(maxUnacknowledgedBytes, spoolDirectory, holeListener, handler, rowAssertion);
+        return new SourceOptions(
+                maxUnacknowledgedBytes, spoolDirectory, holeListener, handler, rowAssertion, failsWithoutSpace);
     }
 
     /** Asserts that each segment has all rows of its span, also of one that a restored cluster has lost. See docs/restore.md. */
@@ -54,7 +67,14 @@ public record SourceOptions(
     }
 
     public SourceOptions withRowAssertion(RowAssertion assertion) {
-        return new SourceOptions(maxUnacknowledgedBytes, spoolDirectory, holeListener, pauseHandler, assertion);
+        return new SourceOptions(
+                maxUnacknowledgedBytes, spoolDirectory, holeListener, pauseHandler, assertion, failsWithoutSpace);
+    }
+
+    /** For a source that forwards the segments of other programs, which keep them. */
+    public SourceOptions withFailureWithoutSpace() {
+        return new SourceOptions(
+                maxUnacknowledgedBytes, spoolDirectory, holeListener, pauseHandler, rowAssertion, true);
     }
 
     /** Returns the options of a source that survives its own crash. */

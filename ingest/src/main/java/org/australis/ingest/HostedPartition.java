@@ -15,6 +15,7 @@ import org.australis.core.value.Durations;
 import org.australis.ingest.admission.ClockGuard;
 import org.australis.ingest.admission.Sequencer;
 import org.australis.ingest.admission.SourceGateway;
+import org.australis.ingest.admission.SpaceGuard;
 import org.australis.ingest.log.ChunkUpgrader;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.LogScrubber;
@@ -46,6 +47,7 @@ final class HostedPartition implements Member.Listener {
     private final LogScrubber scrubber;
     private final ChunkUpgrader upgrader;
     private final Member member;
+    private final SpaceGuard spaceGuard;
     private final Sequencer sequencer;
     private final SourceGateway gateway;
     private final StreamCoordinator coordinator;
@@ -79,7 +81,8 @@ final class HostedPartition implements Member.Listener {
         scrubber = new LogScrubber(endpoint.environment(), store.getLog());
         upgrader = new ChunkUpgrader(endpoint.environment(), store.getLog(), directory);
         member = new Member(endpoint, catalog, topology, epochGuard, transferMemory, store, directory, entry, this);
-        sequencer = new Sequencer(member);
+        spaceGuard = new SpaceGuard(endpoint, catalog, member);
+        sequencer = new Sequencer(member, spaceGuard);
         ClockGuard clockGuard = new ClockGuard(member, endpoint.environment().clock(), this::getClockSkew);
         gateway = new SourceGateway(endpoint.environment(), catalog, member, sequencer, clockGuard);
         coordinator = new StreamCoordinator(member, gateway, clockGuard::getRefusedTime);
@@ -130,6 +133,7 @@ final class HostedPartition implements Member.Listener {
             }
             pauseFiller.updateDemand();
             member.poll();
+            spaceGuard.poll();
             if (member.isHistoryComplete()) {
                 store.getView().analyzeGaps();
             }

@@ -33,7 +33,6 @@ import org.australis.ingest.replication.PeerAcceptor;
 import org.australis.ingest.replication.Probes;
 import org.australis.ingest.replication.RestoredLogCheck;
 import org.australis.ingest.replication.TransferMemory;
-import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.streams.StreamCoordinator;
 import org.australis.ingest.streams.StreamMethods;
@@ -390,7 +389,7 @@ public final class IngestService implements LocalPartitions {
                 latest,
                 epochGuard.getProcessId(),
                 latest != null && epochGuard.hasJoinedInThisProcess(endpoint.name(), latest),
-                DiskSpace.measure(endpoint.storage())));
+                endpoint.storage().getUsableBytes()));
     }
 
     private <R> CompletableFuture<R> coordinate(

@@ -48,6 +48,8 @@ final class PartitionChannel implements MemberConnection.Listener {
     private final HoleMonitor holeMonitor;
     private final SegmentJoiner joiner;
     private final FallbackCopies fallbackCopies;
+    private final SpaceBackoff spaceBackoff = new SpaceBackoff(this::enqueue);
+    private final boolean failsWithoutSpace;
     private final SequencedMap<Long, PendingSegment> unfinishedSegments = new LinkedHashMap<>();
     /** The unfinished segments that are still live, whether or not they have been sent. */
     private final NavigableMap<Long, PendingSegment> liveSegments = new TreeMap<>();
@@ -84,7 +86,9 @@ final class PartitionChannel implements MemberConnection.Listener {
             String region,
             int timeColumn,
             List<String> memberNames,
-            Consumer<Hole> holeListener) {
+            Consumer<Hole> holeListener,
+            boolean failsWithoutSpace) {
+        this.failsWithoutSpace = failsWithoutSpace;
         holeMonitor = new HoleMonitor(holeListener);
         this.endpoint = endpoint;
         this.table = table;
@@ -130,6 +134,7 @@ final class PartitionChannel implements MemberConnection.Listener {
         sentSegments.remove(segment.id);
         deferredSegments.remove(segment);
         pausedSegments.remove(segment);
+        spaceBackoff.removeSegment(segment);
         unfinishedSegments.remove(segment.id);
         commitTracker.removeSegment(segment);
     }
@@ -144,6 +149,7 @@ final class PartitionChannel implements MemberConnection.Listener {
         if (endpoint.monotonicNanos() >= pausedResendNanos) {
             pausedResendNanos = endpoint.monotonicNanos() + endpoint.timeouts().retryIntervalNanos();
             requeuePausedSegments(1);
+            spaceBackoff.resendOldestSegments();
         }
         fallbackCopies.poll(members.values().stream().anyMatch(MemberConnection::isReadable));
         sendSegments();
@@ -246,6 +252,9 @@ final class PartitionChannel implements MemberConnection.Listener {
             }
             if (appliesToParts) {
                 applyReceipt(part, receipt);
+            } else if (receipt.details().lacksSpace()) {
+                part.joinedParts = null;
+                applyReceipt(part, receipt);
             } else {
                 part.unansweredCount--;
                 part.joinedParts = List.of();
@@ -259,13 +268,16 @@ final class PartitionChannel implements MemberConnection.Listener {
         if (receipt.position() != null) {
             deferralCause = "";
             requeuePausedSegments(2);
+            spaceBackoff.recordLoggedSegment(segment);
             if (receipt.refusal() == null || receipt.refusal().code() == AustralisException.Code.TRIMMED) {
                 historyDetector.recordAdmission(segment.getExtent());
                 segment.admission.complete(null);
             }
             segment.latestReceiptPosition = receipt.position();
             commitTracker.addSegment(segment, receipt.position(), receipt);
-        } else if (receipt.refusal() != null && receipt.refusal().code() != AustralisException.Code.UNAVAILABLE) {
+        } else if (receipt.refusal() != null
+                && (receipt.refusal().code() != AustralisException.Code.UNAVAILABLE
+                        || (failsWithoutSpace && receipt.details().lacksSpace()))) {
             segment.applyRefusal(receipt.refusal(), endpoint.scheduler());
         } else if (!receipt.details().pausedStream().isEmpty()) {
             // The primary has compared the segment with its log. Only later segments can advance the pause past it.
@@ -278,7 +290,11 @@ final class PartitionChannel implements MemberConnection.Listener {
                 deferralCause = String.valueOf(receipt.refusal().getMessage());
                 LOG.warn("The segments of table {} wait: {}", table, deferralCause);
             }
-            deferSegment(segment);
+            if (receipt.details().lacksSpace()) {
+                spaceBackoff.addSegment(segment);
+            } else {
+                deferSegment(segment);
+            }
         }
     }
 

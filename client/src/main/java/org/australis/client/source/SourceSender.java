@@ -65,6 +65,7 @@ public final class SourceSender {
     private long nextMemberRefreshNanos;
 
     private int pendingDescriptionCount;
+    private boolean failsWithoutSpace;
     private boolean closed;
 
     /** Creates a sender whose unacknowledged segments end with the process. */
@@ -110,6 +111,11 @@ public final class SourceSender {
             journal.getSegmentSpool().listWrittenEntries().forEach(entry -> routeSegment(addSegment(entry, true)));
         }
         describeTable();
+    }
+
+    /** Makes a segment fail with UNAVAILABLE if the members lack the disk space for it. Call it before the first segment. */
+    public void failWithoutSpace() {
+        failsWithoutSpace = true;
     }
 
     /** Visits the future and the encoded size of each unacknowledged segment. */
@@ -268,7 +274,8 @@ public final class SourceSender {
     private PartitionChannel openChannel(String region) {
         return channelsByRegion.computeIfAbsent(
                 region,
-                _ -> new PartitionChannel(endpoint, table, region, timeColumn, listMembers(region), holeListener));
+                _ -> new PartitionChannel(
+                        endpoint, table, region, timeColumn, listMembers(region), holeListener, failsWithoutSpace));
     }
 
     private @Nullable String findUnknownStream(PendingSegment segment) {

@@ -14,7 +14,6 @@ import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.StreamSet;
-import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.store.SegmentRows;
 import org.australis.protocol.source.SourceMessage;
@@ -79,6 +78,11 @@ final class FallbackReceiver {
         return streams;
     }
 
+    void limitOffers() {
+        store.limitOffers(
+                environment.storage().getUsableBytes(), environment.clock().monotonicNanos());
+    }
+
     void recordSourceActivity(StreamSet streams, long ageNanos) {
         store.getView().recordSourceActivity(streams, ageNanos);
     }
@@ -87,8 +91,7 @@ final class FallbackReceiver {
     void offerSegment(SourceMessage.Segment message, long originNanos) {
         StreamSet streams = findStreams(message.streams());
         if (streams.cardinality() < message.streams().size()
-                || environment.storage().isCongested()
-                || DiskSpace.measure(environment.storage()) != DiskSpace.AMPLE) {
+                || environment.storage().isCongested()) {
             return;
         }
         try {

@@ -126,6 +126,7 @@ public final class FallbackReceiverHost {
             OpenReceiver open = Objects.requireNonNull(receivers.get(id));
             open.streamsBySource.forEach(
                     (session, streams) -> open.receiver.recordSourceActivity(streams, session.getSilenceNanos()));
+            open.receiver.limitOffers();
             if (!open.streamsBySource.isEmpty()) {
                 open.lastSourceNanos = now;
             } else if (now - open.lastSourceNanos

@@ -14,7 +14,6 @@ import org.australis.ingest.replication.Primary;
 import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamProgress;
 import org.australis.ingest.state.StreamSpan;
-import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.store.SegmentRows;
 import org.australis.protocol.source.SourceMessage;
@@ -24,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class Sequencer {
     private final Member member;
 
-    public Sequencer(Member member) {
+    private final SpaceGuard spaceGuard;
+
+    public Sequencer(Member member, SpaceGuard spaceGuard) {
         this.member = member;
+        this.spaceGuard = spaceGuard;
     }
 
     /**
@@ -134,14 +136,7 @@ public final class Sequencer {
             return new AustralisException(
                     AustralisException.Code.UNAVAILABLE, "the write queue of the primary is full");
         }
-        if (segment.rowCount() > 0
-                && member.getDiskSpace() != DiskSpace.AMPLE
-                && (member.getDiskSpace() == DiskSpace.FULL
-                        || logged.selectStreams(gap.streams(), coverage -> coverage.getFrontier() == gap.from())
-                                .isEmpty())) {
-            return new AustralisException(AustralisException.Code.UNAVAILABLE, "the disk of the primary is full");
-        }
-        return null;
+        return segment.rowCount() > 0 ? spaceGuard.checkGap(gap) : null;
     }
 
     private @Nullable AustralisException compareOverlap(SegmentRows source, StreamSpan overlap) {

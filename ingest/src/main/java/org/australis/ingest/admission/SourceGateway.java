@@ -303,6 +303,10 @@ public final class SourceGateway {
                         refusal,
                         describeOutcome(selection, refusal));
             }
+            if (refusal instanceof SpaceGuard.SpaceShortageException shortage && shortage.isLasting) {
+                deferral =
+                        new MemberMessage.Receipt(message.id(), null, shortage, MemberMessage.Details.SPACE_SHORTAGE);
+            }
         }
         if (isLive && (message.hasAllRows() || sequencer.findRestoredStream(segment.segment()) == null)) {
             member.offerSegment(segment.encoded(), originNanos);

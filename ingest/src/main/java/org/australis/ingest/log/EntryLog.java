@@ -168,6 +168,11 @@ public final class EntryLog {
         return activeChunk.getEndIndex() - 1;
     }
 
+    /** Returns the size of the chunks if all but the last are full. */
+    public long estimateByteCount() {
+        return (chunks.size() - 1) * maxChunkBytes;
+    }
+
     public long getSyncedIndex() {
         return groupSync.getSyncedIndex();
     }

@@ -1,6 +1,7 @@
 package org.australis.ingest.replication;
 
 import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -185,6 +186,23 @@ public final class Member {
         return replica.getDiskSpace();
     }
 
+    /** Returns the member with the least free disk space. */
+    public String findFullestMember() {
+        return getEntry().members().stream()
+                .min(Comparator.comparingLong(peers::getUsableBytes))
+                .orElseThrow();
+    }
+
+    /** Returns the free disk space of a member, as of its last heartbeat. */
+    public long getUsableBytes(String member) {
+        return peers.getUsableBytes(member);
+    }
+
+    /** Records that input waits for the disk space of a member, which makes the primary look for a node with more. */
+    public void recordSpaceDemand() {
+        setChanger.recordSpaceDemand();
+    }
+
     /** Returns whether so many writes wait for the disk that this member stores no more input. The sources keep it meanwhile. */
     public boolean isCongested() {
         return replica.endpoint.storage().isCongested();
@@ -218,7 +236,7 @@ public final class Member {
 
     /** Makes a live segment readable here, without logging it. {@code decodedRows} are its rows if the caller has them. */
     public void storeOffer(EncodedEntry entry, @Nullable Batch decodedRows, long originNanos) {
-        if (acceptsOffers() && !isCongested() && replica.getDiskSpace() == DiskSpace.AMPLE) {
+        if (acceptsOffers() && !isCongested()) {
             replica.store.offer(entry, decodedRows, originNanos);
         }
     }
@@ -280,6 +298,7 @@ public final class Member {
         if (!isReadable()) {
             replica.store.getView().discardObservers();
         }
+        setChanger.detectSlowMember();
         peers.sendHeartbeats(isHistoryComplete());
         historyCopier.poll();
         epochSurvey.poll();

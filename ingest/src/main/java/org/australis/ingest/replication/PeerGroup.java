@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.australis.ingest.log.StreamSet;
+import org.australis.ingest.store.DiskSpace;
 import org.australis.protocol.source.Term;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.TrafficClass;
@@ -144,8 +145,16 @@ final class PeerGroup {
 
     /** Returns whether this node's disk, or that of another member as of its last heartbeat, is full. */
     boolean isDiskFull(String name) {
+        return DiskSpace.fromUsableBytes(getUsableBytes(name)) == DiskSpace.FULL;
+    }
+
+    /** Returns the free space of this node's disk, or of another member's as of its last heartbeat. */
+    long getUsableBytes(String name) {
         Peer peer = peers.get(name);
-        return peer == null ? replica.isDiskFull() : peer.lastHeartbeat != null && peer.lastHeartbeat.diskFull();
+        if (peer == null) {
+            return replica.getUsableBytes();
+        }
+        return peer.lastHeartbeat == null ? Long.MAX_VALUE : peer.lastHeartbeat.usableBytes();
     }
 
     void recordMessage(String name) {
@@ -194,7 +203,7 @@ final class PeerGroup {
             peer.session.send(new PeerMessage.Heartbeat(
                     replica.store.getCommitted().getLastPosition(),
                     historyComplete,
-                    replica.isDiskFull(),
+                    replica.getUsableBytes(),
                     replica.syncMonitor.getSyncNanos(now),
                     replica.syncMonitor.getLagNanos(now),
                     measureSilence(peer),

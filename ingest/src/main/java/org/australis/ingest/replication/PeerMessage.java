@@ -54,7 +54,7 @@ sealed interface PeerMessage {
                 new Heartbeat(
                         LogPosition.read(reader),
                         reader.readBoolean(),
-                        reader.readBoolean(),
+                        reader.readLong(),
                         reader.readVarLong(),
                         reader.readVarLong(),
                         reader.readVarLong(),
@@ -108,7 +108,7 @@ sealed interface PeerMessage {
     record Heartbeat(
             LogPosition committed,
             boolean historyComplete,
-            boolean diskFull,
+            long usableBytes,
             long syncNanos,
             long lagNanos,
             long silenceNanos,
@@ -121,7 +121,7 @@ sealed interface PeerMessage {
             writer.writeEnum(Type.HEARTBEAT);
             committed.write(writer);
             writer.writeBoolean(historyComplete);
-            writer.writeBoolean(diskFull);
+            writer.writeLong(usableBytes);
             writer.writeVarLong(syncNanos);
             writer.writeVarLong(lagNanos);
             writer.writeVarLong(silenceNanos);

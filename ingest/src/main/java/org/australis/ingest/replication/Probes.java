@@ -54,10 +54,10 @@ public final class Probes {
             boolean current,
             boolean hasPrimary,
             boolean hasDemand,
-            DiskSpace diskSpace,
+            long usableBytes,
             boolean diskStalled) {
         public static Status createWithoutCopy(
-                @Nullable PartitionEntry entry, long processId, boolean current, DiskSpace diskSpace) {
+                @Nullable PartitionEntry entry, long processId, boolean current, long usableBytes) {
             return new Status(
                     entry,
                     processId,
@@ -70,12 +70,17 @@ public final class Probes {
                     current,
                     false,
                     false,
-                    diskSpace,
+                    usableBytes,
                     false);
         }
 
         public boolean diskFull() {
-            return diskSpace == DiskSpace.FULL;
+            return DiskSpace.fromUsableBytes(usableBytes) == DiskSpace.FULL;
+        }
+
+        /** Returns whether the node has ample space after it has stored {@code byteCount} more bytes. */
+        public boolean hasRoomFor(long byteCount) {
+            return DiskSpace.fromUsableBytes(usableBytes - byteCount) == DiskSpace.AMPLE;
         }
 
         public Status withDiskStalled(boolean stalled) {
@@ -91,7 +96,7 @@ public final class Probes {
                     current,
                     hasPrimary,
                     hasDemand,
-                    diskSpace,
+                    usableBytes,
                     stalled);
         }
     }

@@ -87,7 +87,7 @@ final class Replica {
     private final PositionMemory positionMemory;
     private CopyState copyState;
     private Membership membership;
-    private DiskSpace diskSpace = DiskSpace.AMPLE;
+    private long usableBytes = Long.MAX_VALUE;
     private boolean trusted;
     private boolean surveyComplete;
     private boolean logSyncMonitored;
@@ -293,12 +293,16 @@ final class Replica {
         return endpoint.monotonicNanos() < Math.max(demandExpiryNanos, overrideExpiryNanos);
     }
 
+    long getUsableBytes() {
+        return usableBytes;
+    }
+
     DiskSpace getDiskSpace() {
-        return diskSpace;
+        return DiskSpace.fromUsableBytes(usableBytes);
     }
 
     boolean isDiskFull() {
-        return diskSpace == DiskSpace.FULL;
+        return getDiskSpace() == DiskSpace.FULL;
     }
 
     boolean isDiskStalled() {
@@ -306,7 +310,8 @@ final class Replica {
     }
 
     void measureDiskSpace() {
-        diskSpace = DiskSpace.measure(endpoint.storage());
+        usableBytes = endpoint.storage().getUsableBytes();
+        store.limitOffers(usableBytes, endpoint.monotonicNanos());
     }
 
     /** Returns the time by which silence is measured. It excludes the delays of this process. */
@@ -345,7 +350,7 @@ final class Replica {
                 copyState == CopyState.CURRENT,
                 hasPrimary,
                 hasDemand(),
-                diskSpace,
+                usableBytes,
                 isDiskStalled());
     }
 

@@ -5,11 +5,11 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.NodeEntry;
@@ -29,6 +29,7 @@ final class SetChanger {
 
     private final RecoveryDelay recoveryDelay;
     private final HomeMonitor homeMonitor;
+    private final SlowMemberDetector slowMembers;
     private boolean busy;
     private boolean closed;
     private boolean catalogFailed;
@@ -37,15 +38,37 @@ final class SetChanger {
 
     private long nextAttemptNanos;
     private long nextRepairNanos;
+    private long spaceDemandExpiryNanos = Long.MIN_VALUE;
 
     SetChanger(Replica replica, PeerGroup peers) {
         this.replica = replica;
         this.peers = peers;
         recoveryDelay = new RecoveryDelay(replica.timeouts);
         homeMonitor = new HomeMonitor(replica, () -> nextRepairNanos = 0);
+        slowMembers = new SlowMemberDetector(replica.timeouts);
     }
 
-    /** For the primary: replaces failed or draining members, releases the predecessors, or restores the default set. */
+    /** Every member calls it once per heartbeat interval, so that a later primary also avoids the node. */
+    void detectSlowMember() {
+        boolean wasSlow = slowMembers.findSlowMember() != null;
+        slowMembers.recordLags(
+                replica.isMember() ? replica.getEntry().members() : List.of(),
+                peers::getLagNanos,
+                replica.endpoint.monotonicNanos());
+        if (!wasSlow && slowMembers.findSlowMember() != null) {
+            LOG.warn(
+                    "The syncs of {} delay the commits of {}",
+                    slowMembers.findSlowMember(),
+                    replica.getEntry().id());
+            nextRepairNanos = 0;
+        }
+    }
+
+    void recordSpaceDemand() {
+        spaceDemandExpiryNanos = replica.endpoint.monotonicNanos() + replica.timeouts.getRepairNanos();
+    }
+
+    /** For the primary: replaces failed, draining or unfit members, releases the predecessors, or restores the default set. */
     void maintainSet(boolean historyComplete) {
         PartitionEntry entry = replica.getEntry();
         long now = replica.endpoint.monotonicNanos();
@@ -71,17 +94,40 @@ final class SetChanger {
             List<String> drainingMembers = entry.members().stream()
                     .filter(member -> !NodeEntry.isActive(replica.catalog.getSnapshot(), member))
                     .toList();
+            String unfitMember = findUnfitMember();
             if (!drainingMembers.isEmpty()) {
                 // One member leaves per epoch, so a trusted member remains that can take over alone.
                 if (historyComplete) {
-                    proposeChange(entry.members(), drainingMembers.subList(0, 1));
+                    proposeChange(entry.members(), drainingMembers.subList(0, 1), _ -> true);
                 }
+            } else if (unfitMember != null && historyComplete) {
+                replaceUnfitMember(entry, unfitMember);
             } else if (!createPlanner().isDefaultSet(entry.id().region(), entry.members())) {
                 proposeChange(entry.members());
             } else {
                 replaceFarMember(entry);
             }
         }
+    }
+
+    /** Returns a member that works, but is slow or lacks the space for waiting input. */
+    private @Nullable String findUnfitMember() {
+        String slowMember = slowMembers.findSlowMember();
+        return slowMember != null || replica.endpoint.monotonicNanos() > spaceDemandExpiryNanos
+                ? slowMember
+                : replica.getEntry().members().stream()
+                        .min(Comparator.comparingLong(peers::getUsableBytes))
+                        .filter(member -> DiskSpace.fromUsableBytes(peers.getUsableBytes(member)) != DiskSpace.AMPLE)
+                        .orElse(null);
+    }
+
+    /** The member stays unless the set keeps its size, and a member in the home region. */
+    private void replaceUnfitMember(PartitionEntry entry, String member) {
+        proposeChange(
+                entry.members(),
+                List.of(member),
+                members -> members.size() >= entry.members().size()
+                        && members.stream().anyMatch(replica::isInHomeRegion));
     }
 
     /** A member that was chosen while nearer regions did not answer adds its round trip to every commit. */
@@ -98,10 +144,11 @@ final class SetChanger {
 
     /** Proposes a set of this node and the best others that answer, preferring {@code preferredNodes}. */
     void proposeChange(List<String> preferredNodes) {
-        proposeChange(preferredNodes, List.of());
+        proposeChange(preferredNodes, List.of(), _ -> true);
     }
 
-    private void proposeChange(List<String> preferredNodes, List<String> excludedNodes) {
+    private void proposeChange(
+            List<String> preferredNodes, List<String> excludedNodes, Predicate<List<String>> setFilter) {
         if (catalogFailed) {
             // A proposal that waits for the catalog would evict a member just when a split heals.
             confirmEpoch(() -> nextAttemptNanos = 0);
@@ -118,7 +165,7 @@ final class SetChanger {
         nodes.removeAll(excludedNodes);
         runExclusively(replica.probeCandidates(nodes), statuses -> {
             if (entry.equals(replica.getEntry())) {
-                submitChange(planner, listAvailableNodes(nodes, statuses), statuses);
+                submitChange(planner, listAvailableNodes(nodes, statuses), statuses, setFilter);
             }
         });
     }
@@ -142,10 +189,25 @@ final class SetChanger {
         closed = true;
     }
 
-    private void submitChange(ReplicaSetPlanner planner, List<String> available, Map<String, Probes.Status> statuses) {
+    private void submitChange(
+            ReplicaSetPlanner planner,
+            List<String> available,
+            Map<String, Probes.Status> statuses,
+            Predicate<List<String>> setFilter) {
         PartitionEntry entry = replica.getEntry();
         long now = replica.endpoint.monotonicNanos();
-        List<String> members = planner.selectMembers(entry.id().region(), available);
+        List<String> members = planner.selectMembers(
+                entry.id().region(),
+                available.stream()
+                        .filter(node -> isFit(node, statuses.get(node)))
+                        .toList());
+        if (members == null && hasLostMember()) {
+            members = planner.selectMembers(entry.id().region(), available);
+        } else if (members == null
+                ? planner.selectMembers(entry.id().region(), available) != null
+                : !setFilter.test(members)) {
+            return;
+        }
         // A round that spans the healing of a split reaches an arbitrary subset of the nodes, so another must follow.
         boolean wasIsolated = isolated;
         isolated = members == null;
@@ -220,10 +282,7 @@ final class SetChanger {
         List<String> members = replica.getEntry().members();
         List<String> available = new ArrayList<>(nodes);
         available.removeIf(node -> !isAvailable(node, statuses.get(node)));
-        // A newcomer copies the history only while its space is ample.
-        available.sort(Comparator.comparing(node -> !members.contains(node)
-                && !node.equals(replica.endpoint.name())
-                && Objects.requireNonNull(statuses.get(node)).diskSpace() != DiskSpace.AMPLE));
+        available.sort(Comparator.comparing(node -> !isFit(node, statuses.get(node))));
         if (replica.isMember() && !available.containsAll(members)) {
             // The set changes anyway, so a member that is about to stall leaves in the same epoch.
             available.removeIf(node ->
@@ -238,6 +297,22 @@ final class SetChanger {
             return (status != null || !isSilent(node)) && !hasFailedDisk(node);
         }
         return status != null && !status.diskFull() && !status.diskStalled();
+    }
+
+    /** Returns whether {@code node} is in the set already, or has room for the log and has not been slow. */
+    private boolean isFit(String node, Probes.@Nullable Status status) {
+        return node.equals(replica.endpoint.name())
+                || replica.getEntry().members().contains(node)
+                || (status != null
+                        && status.hasRoomFor(replica.store.getLog().estimateByteCount())
+                        && !slowMembers.wasSlow(node));
+    }
+
+    /** Only then does the set take a node that is not fit, since the alternative is to commit nothing. A full disk would just be passed on. */
+    private boolean hasLostMember() {
+        return !replica.isMember()
+                || replica.getEntry().members().stream()
+                        .anyMatch(member -> isSilent(member) || (hasFailedDisk(member) && !peers.isDiskFull(member)));
     }
 
     private boolean isSilent(String member) {

@@ -32,10 +32,12 @@ import org.australis.ingest.log.EntryRange;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.RecordBlock;
 import org.australis.ingest.log.StreamSet;
+import org.australis.ingest.state.Coverage;
 import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamProgress;
 import org.australis.ingest.state.StreamRuns;
 import org.australis.ingest.state.StreamSpan;
+import org.australis.simulation.membership.StreamRows;
 
 /** The {@link PartitionView} of a {@link PartitionStore}, which reports every change to it. */
 public final class MemberView implements PartitionView {
@@ -328,6 +330,22 @@ public final class MemberView implements PartitionView {
         stepEnds.clear();
         addLoggedStreams();
         discardObservers();
+    }
+
+    /** Forgets all offers but {@code offers}. Observers stay. */
+    void resetOffers(List<LogEntry.Segment> offers) {
+        PartitionState logged = store.getLogged();
+        for (int start = 0; start < streams.size(); start = logged.findEqualStreamsEnd(start)) {
+            Coverage coverage = logged.getStream(start).getCoverage();
+            inputs.updateValues(
+                    StreamSet.fromRange(start, logged.findEqualStreamsEnd(start)),
+                    input -> input.retainSpans(coverage));
+        }
+        offers.forEach(
+                offer -> inputs.updateValues(offer.streams(), input -> input.coverage.add(offer.from(), offer.to())));
+        recentArrivals.removeIf(arrival -> !isReceived(
+                arrival.span().streams(), arrival.span().from(), arrival.span().to()));
+        stepEnds.clear();
     }
 
     void addLoggedStreams() {

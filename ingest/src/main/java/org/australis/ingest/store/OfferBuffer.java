@@ -85,6 +85,10 @@ final class OfferBuffer {
                 .forEach(this::spillOffer);
     }
 
+    List<LogEntry.Segment> listSegments() {
+        return List.copyOf(offers.keySet());
+    }
+
     void clear() {
         offers.clear();
         account.setBytes(0);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchRanges;
 import org.australis.core.io.Environment;
@@ -11,6 +12,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
 import org.australis.ingest.state.Coverage;
 import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamSpan;
@@ -56,6 +58,39 @@ final class OfferLog {
 
     void add(LogEntry.Segment segment, EncodedEntry encoded, @Nullable Batch decodedRows) {
         rows.append(encoded, decodedRows);
+        recordOffer(segment);
+    }
+
+    /** Returns the streams and the time that contain all offers, or null if there is none. */
+    @Nullable
+    StreamSpan findExtent() {
+        StreamSet streams = new StreamSet();
+        long to = Timestamps.BEGINNING;
+        for (int stream = 0; stream < coverages.size(); stream++) {
+            streams.set(stream, coverages.get(stream).getLastBoundary() != Timestamps.BEGINNING);
+            to = Math.max(to, coverages.get(stream).getLastBoundary());
+        }
+        return isEmpty() ? null : new StreamSpan(streams, minFrom, to);
+    }
+
+    /** Returns the offers that have not been released, oldest first. */
+    List<LogEntry.Segment> listSegments() {
+        return LongStream.rangeClosed(firstIndex, getLog().getLastIndex())
+                .mapToObj(index -> (LogEntry.Segment) getLog().getEntry(index))
+                .toList();
+    }
+
+    /** Removes the offers before {@code index}, whether or not the log has their rows. */
+    void removeOffersBefore(long index) {
+        firstIndex = index;
+        coverages.clear();
+
+        minFrom = Timestamps.END;
+        listSegments().forEach(this::recordOffer);
+        getLog().trim(firstIndex - 1, Timestamps.END);
+    }
+
+    private void recordOffer(LogEntry.Segment segment) {
         minFrom = Math.min(minFrom, segment.from());
         segment.streams().stream().forEach(stream -> getCoverage(stream).add(segment.from(), segment.to()));
     }
@@ -115,11 +150,8 @@ final class OfferLog {
     }
 
     void clear() {
-        firstIndex = getLog().getLastIndex() + 1;
-        coverages.clear();
-        minFrom = Timestamps.END;
         rows.evictAfter(0);
-        getLog().trim(firstIndex - 1, Timestamps.END);
+        removeOffersBefore(getLog().getLastIndex() + 1);
     }
 
     private Coverage getCoverage(int stream) {

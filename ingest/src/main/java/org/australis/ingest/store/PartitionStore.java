@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchRanges;
@@ -38,6 +39,9 @@ public final class PartitionStore {
     /** A truncation of more entries than this discards their rows instead of copying them to the offers. */
     private static final int MAX_SALVAGED_ENTRY_COUNT = 256;
 
+    /** The files of offers are smaller than those of the log, so that they fit the rest of a full disk. */
+    private static final int OFFER_CHUNK_DIVISOR = 8;
+
     private final TableDefinition table;
     private final CheckpointFiles checkpoints;
     private final EntryLog log;
@@ -45,11 +49,13 @@ public final class PartitionStore {
     private final TrimmedDigests trimmedDigests;
     private final OfferBuffer bufferedOffers;
     private final OfferLog offers;
+    private final OfferExpiry offerExpiry;
     private final MemberView view;
     private final UnrepairedFiles unrepairedFiles;
     private PartitionState committed;
     private PartitionState logged;
     private @Nullable StreamColumns columns;
+    private boolean hasRoomForOffers = true;
     private int pendingFlushCount;
     private @Nullable CompletableFuture<Void> trimPrefetch;
     private long prefetchedEndIndex;
@@ -85,11 +91,12 @@ public final class PartitionStore {
                 PauseMigration.markAbandonedSpans(log, committed, isTableOfFirstRelease);
             }
             logged = replayUncommittedEntries();
-            offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);
+            offers = new OfferLog(environment, directory + "/offers", maxChunkBytes / OFFER_CHUNK_DIVISOR);
         } catch (AustralisException | UncheckedIOException exception) {
             rows.close();
             throw exception;
         }
+        offerExpiry = new OfferExpiry(offers);
         bufferedOffers = new OfferBuffer(
                 offers, environment.heap(), environment.capacities().creditBytes());
         unrepairedFiles = new UnrepairedFiles(environment.storage(), directory);
@@ -171,6 +178,9 @@ public final class PartitionStore {
         } else if (entry instanceof LogEntry.Segment segment) {
             if (view.overlapsReceivedInput(segment) && mayContradictOffers(segment)) {
                 discardOffers();
+            } else if (offerExpiry.mayOverlapExpiredOffer(segment)) {
+                offerExpiry.forgetExpiredOffers();
+                view.discardObservers();
             }
             view.addSegment(segment, originNanos);
         }
@@ -183,7 +193,8 @@ public final class PartitionStore {
 
     /** Like the other overload. {@code decodedRows} are the rows of the segment if the caller has decoded them. */
     public void offer(EncodedEntry encoded, @Nullable Batch decodedRows, long originNanos) {
-        if (!(encoded.entry() instanceof LogEntry.Segment segment)
+        if (!hasRoomForOffers
+                || !(encoded.entry() instanceof LogEntry.Segment segment)
                 || segment.streams().length() > committed.getStreams().size()) {
             return;
         }
@@ -195,6 +206,17 @@ public final class PartitionStore {
                     .cut(part, getColumns());
             bufferedOffers.add(piece);
             view.addSegment(piece.segment(), originNanos);
+        }
+    }
+
+    /** Limits the offers to what a disk with {@code usableBytes} can hold. Call it periodically. */
+    public void limitOffers(long usableBytes, long nowNanos) {
+        hasRoomForOffers = DiskSpace.hasRoomForOffers(usableBytes);
+        if (!hasRoomForOffers && !offers.isEmpty()) {
+            discardOffers();
+        } else if (DiskSpace.fromUsableBytes(usableBytes) != DiskSpace.AMPLE && offerExpiry.tryExpireOffers(nowNanos)) {
+            view.resetOffers(Stream.concat(offers.listSegments().stream(), bufferedOffers.listSegments().stream())
+                    .toList());
         }
     }
 
@@ -409,6 +431,7 @@ public final class PartitionStore {
     private void discardOffers() {
         bufferedOffers.clear();
         offers.clear();
+        offerExpiry.forgetExpiredOffers();
         view.rebuild();
     }
 

@@ -6,7 +6,7 @@ import org.australis.ingest.state.StreamRuns;
 
 /** What a member has received of a stream, as logged segments, offers and signs of life. */
 final class ReceivedInput implements StreamRuns.Value<ReceivedInput> {
-    final Coverage coverage;
+    Coverage coverage;
 
     /** Unlike those of the log, they outlast a truncation that keeps their segments as offers. */
     final SpanSet abandonedSpans = new SpanSet();
@@ -29,6 +29,13 @@ final class ReceivedInput implements StreamRuns.Value<ReceivedInput> {
         if (isAbandoned) {
             abandonedSpans.add(from, to);
         }
+    }
+
+    /** Forgets the spans that {@code logged} lacks. The last boundary stays. */
+    void retainSpans(Coverage logged) {
+        long lastBoundary = coverage.getLastBoundary();
+        coverage = logged.createCopy();
+        coverage.add(lastBoundary, lastBoundary);
     }
 
     boolean hasHole() {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
-import org.australis.ingest.store.DiskSpace;
 import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
 import org.australis.protocol.source.Term;
@@ -35,7 +34,7 @@ class TakeoverRuleTest {
                 true,
                 false,
                 false,
-                DiskSpace.AMPLE,
+                Long.MAX_VALUE,
                 false);
 
         assertThat(TakeoverRule.hasCurrentWitnesses(entry, log, Map.of("c", currentStatus)))

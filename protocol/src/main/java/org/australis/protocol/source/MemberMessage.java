@@ -110,18 +110,26 @@ public sealed interface MemberMessage {
      * @param pausedStream a paused stream because of which the segment must be sent again, or empty
      * @param abandonedRows the indexes of the segment's rows that were not logged, because their span is abandoned
      * @param hole the first hole that precedes the segment in the log
+     * @param lacksSpace whether the segment was refused for disk space, so that only the oldest one of its streams is worth sending again
      */
     record Details(
             String pausedStream,
             BitSet abandonedRows,
-            @Nullable Hole hole) {
+            @Nullable Hole hole,
+            boolean lacksSpace) {
         public static final Details NONE = new Details("", new BitSet(), null);
+        public static final Details SPACE_SHORTAGE = new Details("", new BitSet(), null, true);
+
+        public Details(String pausedStream, BitSet abandonedRows, @Nullable Hole hole) {
+            this(pausedStream, abandonedRows, hole, false);
+        }
 
         static Details read(WireReader reader) {
             return new Details(
                     reader.readString(),
                     BitSet.valueOf(reader.readBytes()),
-                    reader.readBoolean() ? Hole.read(reader) : null);
+                    reader.readBoolean() ? Hole.read(reader) : null,
+                    reader.readBoolean());
         }
 
         void write(WireWriter writer) {
@@ -131,6 +139,7 @@ public sealed interface MemberMessage {
             if (hole != null) {
                 hole.write(writer);
             }
+            writer.writeBoolean(lacksSpace);
         }
     }
 

@@ -86,6 +86,7 @@ final class TableHandler {
                     key.table(),
                     new SourceOptions(Long.MAX_VALUE, null)
                             .withHoleListener(_ -> {})
+                            .withFailureWithoutSpace()
                             .withRowAssertion(hasAllRows ? RowAssertion.ALWAYS : RowAssertion.NEVER));
             if (source != null) {
                 source.close();
