@@ -135,7 +135,7 @@ def test_full_alert_triggers_once_per_burst_through_a_split_a_kill_and_a_replace
             executor.submit(send_blocks, network, site, index * BLOCK_SECONDS / len(REGIONS_BY_SITE), hits, stop)
             for index, site in enumerate(REGIONS_BY_SITE)
         ]
-        command_options = ["--region", "r01", "--state", str(tmp_path / "command.state"), "--exec", trigger]
+        command_options = ["--region=r01", "--from=beginning", f"--state={tmp_path}/command.state", "--exec", trigger]
         subscribers = [
             Subscriber(network.build_command("subscribe", "full_alert", *command_options), command_file),
             Subscriber([sys.executable, "-c", PYTHON_SUBSCRIBER, network.directory, tmp_path / "state"], python_file),
@@ -161,7 +161,8 @@ def test_full_alert_triggers_once_per_burst_through_a_split_a_kill_and_a_replace
 
         inject_bursts(3)
         time.sleep(BLOCK_SECONDS)
-        [result] = client.execute_sql(recipe.replace("CREATE QUERY", "CREATE OR REPLACE QUERY"))
+        replacement = recipe.replace("CREATE QUERY", "CREATE OR REPLACE QUERY")
+        [result] = client.execute_sql(replacement.replace("WITH (", "WITH (retention = '365d', ", 1))
         assert result.message.startswith("replaced")
         wait_for_triggers(3)
         wait_for_changes("confirmed", BURST_COUNT, [command_file, python_file])

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * type, and its default in a compact constructor.
  *
  * @param retentionNanos how much event time of the record to keep, or {@code Timestamps.END}
- * @param declaredOptions the WITH clause by lower-case name, without {@code boundary}; null if a catalog format before 7 stored the query
+ * @param declaredOptions the WITH clause by lower-case name; null if a catalog format before 7 stored the query
  */
 public record QuerySettings(
         long maxDelayNanos,
@@ -27,6 +27,10 @@ public record QuerySettings(
     public static QuerySettings ofMaxDelay(long maxDelayNanos) {
         return new QuerySettings(
                 maxDelayNanos, Timestamps.END, FallbackMode.SPLIT, Map.of("max_delay", maxDelayNanos + "ns"));
+    }
+
+    public QuerySettings withDeclaredOptions(@Nullable Map<String, String> nextOptions) {
+        return new QuerySettings(maxDelayNanos, retentionNanos, fallback, nextOptions);
     }
 
     QuerySettings withUnlimitedRetention() {
