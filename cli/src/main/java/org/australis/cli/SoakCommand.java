@@ -44,7 +44,7 @@ final class SoakCommand implements Callable<Integer> {
             names = "--faults",
             paramLabel = "KIND",
             split = ",",
-            description = "The fault kinds to draw: ${COMPLETION-CANDIDATES}. Default: all.")
+            description = "The fault kinds to draw: ${COMPLETION-CANDIDATES}. Default: those up to FUTURE_SEGMENT.")
     List<FaultKind> faultKinds = FaultKind.ALL;
 
     @Option(names = "--default-capacities", description = "Draw no small steps, credit, blocks, spools or quotas.")

@@ -237,6 +237,9 @@ public final class Simulation {
             world.getNetwork().setExtraDelay(process.getName(), 0);
             process.getDisk().setCapacity(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
             process.getDisk().releaseSyncs();
+            if (process.getDisk().isSlow()) {
+                process.getDisk().setSyncLatency(SimulatedDisk.DEFAULT_SYNC_NANOS);
+            }
             process.getDisk().cancelSyncFailure();
             process.setWorkerSlowdown(1);
             process.resume();

@@ -84,6 +84,13 @@ final class ScriptedCluster {
         return endpoint;
     }
 
+    /** Replaces the source of {@code stream} by one in a new process. */
+    SourceSender startSource(String table, int stream, String processName) {
+        SourceSender sender = new SourceSender(cluster.createClient(processName, "r" + stream), table);
+        sources.put(stream, new Source(table, sender));
+        return sender;
+    }
+
     /** Creates a query, and subscribes to it from a process in r1 that has the query's name. */
     RecordReader createQuery(String name, String options, String select) {
         cluster.executeSql("CREATE QUERY " + name + " WITH (" + options + ") AS " + select);

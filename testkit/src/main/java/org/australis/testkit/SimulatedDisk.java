@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A disk behind a page cache. It outlives the runs of its process. */
 public final class SimulatedDisk {
     public static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+    public static final long DEFAULT_SYNC_NANOS = 2 * Timestamps.MILLISECOND;
 
     private static final long WRITEBACK_NANOS = 30 * Timestamps.SECOND;
 
@@ -35,7 +36,7 @@ public final class SimulatedDisk {
     private final List<Runnable> hungOperations = new ArrayList<>();
     private final ReadCache readCache = new ReadCache();
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
-    private long maxSyncNanos = 2 * Timestamps.MILLISECOND;
+    private long maxSyncNanos = DEFAULT_SYNC_NANOS;
     private long writeQueueNanos;
     private long evictedByteCount;
     private long readByteCount;
@@ -110,6 +111,11 @@ public final class SimulatedDisk {
 
     public long getReadByteCount() {
         return readByteCount;
+    }
+
+    /** Returns whether syncs take so long that they count as a fault. */
+    public boolean isSlow() {
+        return maxSyncNanos >= 100 * DEFAULT_SYNC_NANOS;
     }
 
     public boolean isHung() {

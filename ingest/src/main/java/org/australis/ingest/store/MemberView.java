@@ -37,7 +37,6 @@ import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamProgress;
 import org.australis.ingest.state.StreamRuns;
 import org.australis.ingest.state.StreamSpan;
-import org.australis.simulation.membership.StreamRows;
 
 /** The {@link PartitionView} of a {@link PartitionStore}, which reports every change to it. */
 public final class MemberView implements PartitionView {

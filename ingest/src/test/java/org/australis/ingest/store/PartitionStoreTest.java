@@ -20,6 +20,7 @@ import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.ViewReads;
 import org.australis.ingest.log.EncodedEntry;
@@ -77,6 +78,30 @@ class PartitionStoreTest {
         assertThat(events).containsExactly("live 0-10", "reset");
         assertThat(listTimes(ViewReads.readRows(store.getView(), BEGINNING, END)))
                 .containsExactly(6);
+    }
+
+    @Test
+    void resetsListenersWhenTheLogCoversAnExpiredOffer() {
+        long lowBytes = 100 << 20;
+        // A truncation moves the segment to the offers on disk.
+        store.append(createSegment(0, 10, 5), null, getNow());
+        store.truncateAfter(1);
+        store.flush(() -> {});
+        store.limitOffers(lowBytes, getNow());
+        world.runFor(7 * SECOND);
+        store.offer(createSegment(10, 20, 15), getNow());
+
+        store.limitOffers(lowBytes, getNow());
+
+        assertThat(store.getView().getStreams().getFirst().listUncommittedSpans())
+                .containsExactly(new Span(10, 20));
+        assertThat(listTimes(ViewReads.readRows(store.getView(), BEGINNING, END)))
+                .containsExactly(15);
+        assertThat(events).containsExactly("live 0-10", "live 10-20");
+
+        store.append(createSegment(0, 10), null, getNow());
+
+        assertThat(events).containsExactly("live 0-10", "live 10-20", "reset");
     }
 
     @Test

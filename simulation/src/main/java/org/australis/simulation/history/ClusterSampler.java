@@ -59,6 +59,7 @@ public final class ClusterSampler {
             }
             if (!activeProcesses.contains(process.getName())
                     || process.getDisk().isLimited()
+                    || process.getDisk().isSlow()
                     || process.isBackgroundDelayed()) {
                 lastInactiveTicks.put(process.getName(), tick);
             }

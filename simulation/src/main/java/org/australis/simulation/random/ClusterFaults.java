@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.SimulatedCluster;
@@ -113,6 +114,12 @@ public final class ClusterFaults {
                 disk.setCapacity(disk.getUsedBytes() + random.nextInt(2000));
                 yield new Fault(node.getName(), () -> disk.setCapacity(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
             }
+            case SLOW_DISK -> {
+                node.getDisk().setSyncLatency(random.nextInt(400, 2000) * Timestamps.MILLISECOND);
+                yield new Fault(node.getName(), () -> node.getDisk().setSyncLatency(SimulatedDisk.DEFAULT_SYNC_NANOS));
+            }
+            case LOW_DISKS -> limitDisks();
+            case MEMBERS_LOST_IN_SPLIT -> crashMembersInSplit(regions.getFirst());
             case PAUSE -> {
                 if (node.isRunning()) {
                     node.pause();
@@ -222,6 +229,38 @@ public final class ClusterFaults {
                 periodMillis * Timestamps.MILLISECOND);
         crashes.startCycle();
         return new Fault("a crash every " + periodMillis + " ms", crashes::stopCycles);
+    }
+
+    private Fault limitDisks() {
+        boolean limitsAllDisks = random.nextBoolean();
+        long usableBytes = RandomQueries.pickElement(random, List.of(64L << 20, 256L << 20)) + random.nextInt(50_000);
+        List<String> nodes = config.nodes().stream()
+                .map(ClusterConfig.Node::name)
+                .filter(_ -> limitsAllDisks || random.nextBoolean())
+                .toList();
+        List<SimulatedDisk> disks =
+                nodes.stream().map(node -> world.getProcess(node).getDisk()).toList();
+        disks.forEach(disk -> disk.setCapacity(disk.getUsedBytes() + usableBytes));
+        return new Fault(
+                nodes + " with " + usableBytes + " bytes",
+                () -> disks.forEach(disk -> disk.setCapacity(SimulatedDisk.DEFAULT_CAPACITY_BYTES)));
+    }
+
+    private Fault crashMembersInSplit(String region) {
+        Fault split = isolate(List.of(region));
+        Fault crashes = stopNodes(
+                cluster.getCatalog().list(PartitionEntry.KIND).stream()
+                        .filter(entry -> entry.id().region().equals(region))
+                        .limit(1)
+                        .flatMap(entry -> entry.members().stream())
+                        .map(world::getProcess)
+                        .filter(member -> member.getRegion().equals(region))
+                        .toList(),
+                SimulatedProcess::kill);
+        return new Fault(crashes.description(), () -> {
+            split.repair().run();
+            crashes.repair().run();
+        });
     }
 
     private Fault corruptDisk(SimulatedProcess node) {

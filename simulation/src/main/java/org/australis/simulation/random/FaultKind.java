@@ -71,9 +71,16 @@ public enum FaultKind {
     CLOCK_AHEAD,
     CLOCK_BEHIND,
     /** A source also sends a segment that is dated a day to five years ahead. */
-    FUTURE_SEGMENT;
+    FUTURE_SEGMENT,
+    /** The syncs of one node take 0.4 to 2 s at most. */
+    SLOW_DISK,
+    /** Some or all disks are just above the level at which they become low or full. */
+    LOW_DISKS,
+    /** A region is cut off, and the ingest members of its partitions there crash. */
+    MEMBERS_LOST_IN_SPLIT;
 
-    public static final List<FaultKind> ALL = List.of(values());
+    /** The default of the soak. Known failures are recorded by their seeds, which another list would change. */
+    public static final List<FaultKind> ALL = List.copyOf(EnumSet.range(CRASH, FUTURE_SEGMENT));
 
     /** The faults of processes, links and whole disks, and the statements. */
     public static final List<FaultKind> BASIC = List.copyOf(EnumSet.range(CRASH, QUERY_DROP));
@@ -100,6 +107,8 @@ public enum FaultKind {
     public boolean isSlowActing() {
         return switch (this) {
             case HUNG_FSYNC,
+                    SLOW_DISK,
+                    LOW_DISKS,
                     CRASHES_DURING_SILENCE,
                     DAMAGE_IN_TWO_REPLICAS,
                     VOTER_CHURN,
