@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import org.australis.client.subscriber.QueryDroppedException;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.core.AustralisException;
@@ -39,6 +40,8 @@ public final class SubscriptionHistory implements QueryListener {
     private long currentFrontier = Timestamps.BEGINNING;
     private @Nullable Schema schema;
     private @Nullable String failure;
+    private long queryStart = Timestamps.BEGINNING;
+    private boolean hasEndedByDrop;
 
     /** {@code clock} returns the wall-clock time in nanoseconds since the epoch. {@code observer} sees each event. */
     public SubscriptionHistory(
@@ -55,6 +58,7 @@ public final class SubscriptionHistory implements QueryListener {
     @Override
     public synchronized void onStart(AdminMethods.QueryDescription description) {
         schema = description.schema();
+        queryStart = description.start();
     }
 
     @Override
@@ -79,6 +83,16 @@ public final class SubscriptionHistory implements QueryListener {
     @Override
     public synchronized void onFailure(AustralisException error) {
         failure = String.valueOf(error.getMessage());
+        hasEndedByDrop = error instanceof QueryDroppedException drop && drop.isRecordComplete();
+    }
+
+    /** Returns whether the subscription has delivered the whole record of a dropped query. */
+    public synchronized boolean hasEndedByDrop() {
+        return hasEndedByDrop;
+    }
+
+    public synchronized long getQueryStart() {
+        return queryStart;
     }
 
     public SkyWatchQuery getQuery() {
