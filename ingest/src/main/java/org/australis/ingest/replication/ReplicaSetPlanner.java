@@ -8,18 +8,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.config.NodeRole;
+import org.australis.core.schema.CopyRegions;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses replica sets: two nodes in the home region and one in the nearest other region, where there are that many. */
+/** Chooses replica sets: two nodes in the home region and one in each of the table's {@link CopyRegions} or else in the nearest other region, where there are that many. */
 public final class ReplicaSetPlanner {
     private static final int HOME_MEMBER_COUNT = 2;
     private static final int HOME_CANDIDATE_COUNT = 5;
@@ -30,12 +33,15 @@ public final class ReplicaSetPlanner {
     private final ClusterConfig config;
     private final ClusterConfig activeConfig;
     private final RegionTopology topology;
+    private final List<String> copyRegions;
     private final Map<String, Integer> loads = new HashMap<>();
 
-    public ReplicaSetPlanner(ClusterConfig config, RegionTopology topology, CatalogSnapshot snapshot) {
+    public ReplicaSetPlanner(ClusterConfig config, RegionTopology topology, CatalogSnapshot snapshot, String table) {
         this.config = config;
         this.activeConfig = NodeEntry.retainActiveNodes(snapshot, config);
         this.topology = topology;
+        TableEntry tableEntry = snapshot.find(TableEntry.KIND, table);
+        copyRegions = tableEntry == null ? List.of() : CopyRegions.listRegions(tableEntry.definition());
         snapshot.list(PartitionEntry.KIND).forEach(entry -> addLoad(entry.members()));
     }
 
@@ -63,7 +69,7 @@ public final class ReplicaSetPlanner {
         loads.merge(members.getFirst(), 1, Integer::sum);
     }
 
-    /** Returns the best nodes of each region, nearest region first. Far regions give one node or none. */
+    /** Returns the best nodes of each region, first of the required ones and then by distance. Far regions give one node or none. */
     public List<String> listCandidates(String homeRegion, boolean includeFarRegions) {
         return listCandidates(homeRegion, includeFarRegions, List.of());
     }
@@ -71,10 +77,15 @@ public final class ReplicaSetPlanner {
     /** Returns the candidates for a set that keeps {@code members}. */
     List<String> listCandidates(String homeRegion, boolean includeFarRegions, Collection<String> members) {
         List<String> candidates = new ArrayList<>();
-        List<String> regions = topology.listRegionsByDistance(homeRegion);
-        for (int rank = 0; rank < regions.size() && (rank <= NEAR_REGION_COUNT || includeFarRegions); rank++) {
+        List<String> regions = Stream.of(
+                        List.of(homeRegion), listCopyRegions(homeRegion), topology.listRegionsByDistance(homeRegion))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+        int nearRegionCount = NEAR_REGION_COUNT + listCopyRegions(homeRegion).size();
+        for (int rank = 0; rank < regions.size() && (rank <= nearRegionCount || includeFarRegions); rank++) {
             rankNodes(regions.get(rank), members).stream()
-                    .limit(rank == 0 ? HOME_CANDIDATE_COUNT : rank <= NEAR_REGION_COUNT ? NEAR_CANDIDATE_COUNT : 1)
+                    .limit(rank == 0 ? HOME_CANDIDATE_COUNT : rank <= nearRegionCount ? NEAR_CANDIDATE_COUNT : 1)
                     .forEach(candidates::add);
         }
         return candidates;
@@ -95,7 +106,7 @@ public final class ReplicaSetPlanner {
     }
 
     /**
-     * Returns the best set, or null if no set has two nodes in two regions, as far as the cluster has them.
+     * Returns the best set, or null if no set has two nodes and the default number of regions, as far as the cluster has them.
      *
      * @param availableNodes in order of preference. The first one is always chosen, and one with an unknown region never.
      */
@@ -106,10 +117,16 @@ public final class ReplicaSetPlanner {
                 .filter(node -> getRegion(node).equals(homeRegion))
                 .limit(HOME_MEMBER_COUNT)
                 .toList());
-        int minRegionCount = Math.min(2, topology.listRegions().size());
+        List<String> requiredRegions = listCopyRegions(homeRegion);
         for (String node : nodes) {
-            if (countRegions(members) < minRegionCount
-                    && members.stream().noneMatch(member -> getRegion(member).equals(getRegion(node)))) {
+            if ((node.equals(nodes.getFirst()) || requiredRegions.contains(getRegion(node)))
+                    && !hasMemberIn(getRegion(node), members)) {
+                members.add(node);
+            }
+        }
+        int minRegionCount = 1 + countRemoteRegions(homeRegion);
+        for (String node : nodes) {
+            if (countRegions(members) < minRegionCount && !hasMemberIn(getRegion(node), members)) {
                 members.add(node);
             }
         }
@@ -123,22 +140,25 @@ public final class ReplicaSetPlanner {
         return isSafe ? members : null;
     }
 
-    /** Returns whether a set has the default size and the default number of members in the home region. */
+    /** Returns whether a set has the default size and the default number of members in the home region, and a member in each required region. */
     boolean isDefaultSet(String homeRegion, List<String> members) {
         return members.size() >= getDefaultSize(homeRegion)
+                && members.size() <= Math.max(getDefaultSize(homeRegion), HOME_MEMBER_COUNT + 1)
+                && listCopyRegions(homeRegion).stream().allMatch(region -> hasMemberIn(region, members))
                 && members.stream()
                                 .filter(member -> getRegion(member).equals(homeRegion))
                                 .count()
                         >= getHomeMemberCount(homeRegion);
     }
 
-    /** Returns the members that are not much farther from the home region than the nearest other region is. */
+    /** Returns the members that are in a required region, or not much farther from the home region than the nearest other region is. */
     List<String> listNearMembers(String homeRegion, List<String> members) {
         List<String> regions = topology.listRegionsByDistance(homeRegion);
         long limitNanos = topology.getRoundTripNanos(homeRegion, regions.get(Math.min(1, regions.size() - 1))) * 3 / 2
                 + FAR_MARGIN_NANOS;
         return members.stream()
                 .filter(member -> getRegion(member).equals(homeRegion)
+                        || copyRegions.contains(getRegion(member))
                         || topology.getRoundTripNanos(homeRegion, getRegion(member)) <= limitNanos)
                 .toList();
     }
@@ -149,7 +169,24 @@ public final class ReplicaSetPlanner {
     }
 
     private int getDefaultSize(String homeRegion) {
-        return getHomeMemberCount(homeRegion) + (topology.listRegions().size() > 1 ? 1 : 0);
+        return getHomeMemberCount(homeRegion) + countRemoteRegions(homeRegion);
+    }
+
+    private int countRemoteRegions(String homeRegion) {
+        return Math.max(
+                listCopyRegions(homeRegion).size(), topology.listRegions().size() > 1 ? 1 : 0);
+    }
+
+    /** A region whose nodes have all been drained or removed is no longer required. */
+    private List<String> listCopyRegions(String homeRegion) {
+        return copyRegions.stream()
+                .filter(region -> !region.equals(homeRegion)
+                        && !activeConfig.listNodeNames(region).isEmpty())
+                .toList();
+    }
+
+    private boolean hasMemberIn(String region, List<String> members) {
+        return members.stream().anyMatch(member -> getRegion(member).equals(region));
     }
 
     private long countRegions(List<String> members) {

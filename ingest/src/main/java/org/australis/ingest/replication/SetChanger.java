@@ -213,7 +213,11 @@ final class SetChanger {
         isolated = members == null;
         if (members == null || (!replica.hasDemand() && available.stream().noneMatch(replica::isInHomeRegion))) {
             recoveryDelay.recordSplit(now);
-        } else if (!entry.members().containsAll(members) || !available.containsAll(entry.members())) {
+        } else if (!entry.members().containsAll(members)
+                || !available.containsAll(entry.members())
+                || (members.size() < entry.members().size()
+                        && planner.isDefaultSet(entry.id().region(), members)
+                        && !planner.isDefaultSet(entry.id().region(), entry.members()))) {
             if (!wasIsolated && !recoveryDelay.isDelayed(now)) {
                 LOG.info("Proposing members {} instead of {} for {}", members, entry.members(), entry.id());
                 Map<String, Long> processIds = new TreeMap<>();
@@ -332,6 +336,10 @@ final class SetChanger {
     }
 
     private ReplicaSetPlanner createPlanner() {
-        return new ReplicaSetPlanner(replica.endpoint.config(), replica.topology, replica.catalog.getSnapshot());
+        return new ReplicaSetPlanner(
+                replica.endpoint.config(),
+                replica.topology,
+                replica.catalog.getSnapshot(),
+                replica.getEntry().id().table());
     }
 }

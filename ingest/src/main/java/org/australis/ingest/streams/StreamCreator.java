@@ -323,7 +323,7 @@ public final class StreamCreator {
 
     /** Chooses, among the nodes that answer and can sync, a replica set for each region that has no partition of the table yet. */
     private CompletableFuture<Optional<List<PartitionEntry>>> planPartitions(CatalogSnapshot snapshot) {
-        ReplicaSetPlanner planner = new ReplicaSetPlanner(endpoint.config(), topology, snapshot);
+        ReplicaSetPlanner planner = new ReplicaSetPlanner(endpoint.config(), topology, snapshot, tableName);
         List<PartitionId> ids = streams.stream()
                 .map(stream -> new PartitionId(tableName, stream.region()))
                 .distinct()
@@ -381,7 +381,7 @@ public final class StreamCreator {
 
     private List<PartitionEntry> planSets(
             CatalogSnapshot snapshot, List<PartitionId> ids, Map<String, Probes.Status> statuses) {
-        ReplicaSetPlanner planner = new ReplicaSetPlanner(endpoint.config(), topology, snapshot);
+        ReplicaSetPlanner planner = new ReplicaSetPlanner(endpoint.config(), topology, snapshot, tableName);
         return ids.stream().map(id -> planner.planFirstEntry(id, statuses)).toList();
     }
 

@@ -44,7 +44,7 @@ class ReplicaSetPlannerTest {
 
     private ReplicaSetPlanner createPlanner(ClusterConfig.Node... nodes) {
         ClusterConfig config = new ClusterConfig(List.of(nodes), List.of(), Map.of());
-        return new ReplicaSetPlanner(config, new RegionTopology(config, snapshot), snapshot);
+        return new ReplicaSetPlanner(config, new RegionTopology(config, snapshot), snapshot, "t");
     }
 
     private static ClusterConfig.Node createNode(String name, String region, String host) {

@@ -18,6 +18,7 @@ import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.AustralisException.Code;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.schema.CopyRegions;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.sql.statement.Statement;
@@ -54,6 +55,7 @@ final class SchemaEditor {
 
     private String createTable(TableDefinition definition) {
         draft.requireUnusedName(definition.name());
+        requireKnownRegions(definition);
         draft.putEntry(TableEntry.KIND, definition.name(), new TableEntry(definition, 0, List.of()));
         RestoreHoldEntry hold = draft.getSnapshot().find(RestoreHoldEntry.KIND, RestoreHoldEntry.NAME);
         if (hold != null) {
@@ -66,11 +68,21 @@ final class SchemaEditor {
     private String alterTable(Statement.AlterTable change) {
         TableEntry table = draft.getSnapshot().get(TableEntry.KIND, change.table());
         TableDefinition definition = TableChanges.applyChange(table.definition(), change);
+        requireKnownRegions(definition);
         draft.putEntry(
                 TableEntry.KIND,
                 change.table(),
                 new TableEntry(definition, table.membershipVersion(), table.streams()));
         return "altered table " + change.table();
+    }
+
+    private void requireKnownRegions(TableDefinition table) {
+        for (String region : CopyRegions.listRegions(table)) {
+            if (!config.listRegions().contains(region)) {
+                throw AustralisException.invalid("option " + CopyRegions.OPTION + " names the unknown region '" + region
+                        + "'; the regions are " + String.join(", ", config.listRegions()));
+            }
+        }
     }
 
     private String resumeQuery(String name) {

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.ClockSkew;
+import org.australis.core.schema.CopyRegions;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
@@ -32,6 +33,7 @@ final class TableParser {
                             "site_column",
                             "retention",
                             ClockSkew.OPTION,
+                            CopyRegions.OPTION,
                             "marker",
                             "marker_time"),
                     LAYOUT_OPTIONS.stream())
@@ -102,6 +104,7 @@ final class TableParser {
     }
 
     private static Map<String, String> collectAlterableOptions(OptionList options) {
+        options.getList(CopyRegions.OPTION);
         Map<String, String> values = new TreeMap<>();
         for (String option : ALTERABLE_OPTIONS) {
             String value = options.findText(option);
