@@ -1,10 +1,13 @@
 package org.australis.cli;
 
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.australis.core.time.Span;
@@ -42,6 +45,7 @@ final class StatusPrinter {
                 output,
                 List.of("NODE", "REGION", "STATE", "HEAP", "URL"),
                 status.nodes().stream().map(StatusPrinter::formatNode).toList());
+        printDisks(status.nodes());
         if (!status.streams().isEmpty()) {
             output.println();
             printStreams(status.streams());
@@ -91,6 +95,27 @@ final class StatusPrinter {
 
     static String formatEnum(Enum<?> value) {
         return value.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Prints the disks that will be full within a week, and the logs that are not trimmed. */
+    private void printDisks(List<NodeStatus> nodes) {
+        Set<String> holds = new LinkedHashSet<>();
+        for (NodeStatus node : nodes) {
+            ClusterStatus.DiskStatus disk = node.disk();
+            if (disk != null) {
+                if (disk.secondsUntilFull() != null
+                        && disk.secondsUntilFull() > 0
+                        && disk.secondsUntilFull() < Duration.ofDays(7).toSeconds()) {
+                    output.println("The disk of " + node.name() + " will be full in "
+                            + Durations.formatDuration(
+                                    Math.ceilDiv(disk.secondsUntilFull(), 60) * 60 * Timestamps.SECOND));
+                }
+                disk.trimHolds()
+                        .forEach(hold -> holds.add("Table " + hold.table() + " keeps expired rows in region "
+                                + hold.region() + " for " + hold.holder()));
+            }
+        }
+        holds.forEach(output::println);
     }
 
     /** A table can have thousands of streams, so those of one site and state share a line with their least frontiers. */

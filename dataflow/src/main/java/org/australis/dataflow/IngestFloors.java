@@ -81,7 +81,11 @@ final class IngestFloors {
             if (view != null) {
                 long floor = Objects.requireNonNullElse(knownFloor, Timestamps.END);
                 for (DeployedQuery query : knownFloor == null ? queries.values() : changedQueries) {
-                    floor = Math.min(floor, findFloor(query, partition.id(), usedStreams));
+                    long queryFloor = findFloor(query, partition.id(), usedStreams);
+                    if (queryFloor < floor) {
+                        floor = queryFloor;
+                        view.setFloorHolder(query.getEntry().resolveQueryName());
+                    }
                 }
                 floors.put(partition.id(), floor);
                 view.setConsumerFloor(floor);

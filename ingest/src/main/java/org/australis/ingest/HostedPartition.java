@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.AustralisException;
@@ -28,6 +29,7 @@ import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.streams.CatalogReconciler;
 import org.australis.ingest.streams.PauseFiller;
 import org.australis.ingest.streams.StreamCoordinator;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +39,9 @@ import org.slf4j.LoggerFactory;
 final class HostedPartition implements Member.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(HostedPartition.class);
     private static final long MAINTENANCE_PERIOD_NANOS = 2 * Timestamps.SECOND;
+
+    /** Checkpoints and the trim limit always trail the retention by less. */
+    private static final long MIN_HOLD_NANOS = 60 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
     private final Catalog catalog;
@@ -60,6 +65,7 @@ final class HostedPartition implements Member.Listener {
     private RetentionHorizon retentionHorizon;
     private long tableVersion;
     private long nextMaintenanceNanos;
+    private ClusterStatus.@Nullable TrimHold trimHold;
 
     HostedPartition(
             Endpoint endpoint,
@@ -101,6 +107,11 @@ final class HostedPartition implements Member.Listener {
     /** No row is trimmed while this set has an element. */
     Set<RetainedCopy> getTrimBlockers() {
         return trimBlockers;
+    }
+
+    /** Returns null unless the log keeps chunks that the retention has long passed. */
+    ClusterStatus.@Nullable TrimHold findTrimHold() {
+        return trimHold;
     }
 
     SourceGateway getGateway() {
@@ -219,5 +230,22 @@ final class HostedPartition implements Member.Listener {
         member.setRetentionStart(retentionStart);
         store.checkpointAndTrim(trimBlockers.isEmpty() ? retentionStart : Timestamps.BEGINNING);
         store.removeDamagedEntries();
+        trimHold = describeTrimHold(Timestamps.subtract(expiredBefore, MIN_HOLD_NANOS), limit);
+    }
+
+    private ClusterStatus.@Nullable TrimHold describeTrimHold(long overdueBefore, long limit) {
+        long overdueEnd = store.getLog().findTrimmableEnd(overdueBefore);
+        String holder;
+        if (store.getView().getConsumerFloor() < overdueEnd) {
+            holder = "query " + store.getView().getFloorHolder();
+        } else if (limit < overdueEnd) {
+            holder = "the slowest stream";
+        } else if (!trimBlockers.isEmpty() && overdueEnd != Timestamps.BEGINNING) {
+            holder = "a backup";
+        } else {
+            return null;
+        }
+        PartitionId id = member.getEntry().id();
+        return new ClusterStatus.TrimHold(id.table(), id.region(), holder);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
@@ -36,6 +37,7 @@ import org.australis.ingest.replication.TransferMemory;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.streams.StreamCoordinator;
 import org.australis.ingest.streams.StreamMethods;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.source.LogPosition;
 import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.Term;
@@ -70,6 +72,7 @@ public final class IngestService implements LocalPartitions {
     private final Map<PartitionId, RestoredLogCheck> logChecks = new HashMap<>();
 
     private final Router router = new Router();
+    private final DiskForecast diskForecast = new DiskForecast();
     private Scheduler.@Nullable Timer pollTimer;
 
     public IngestService(Endpoint endpoint, Catalog catalog, RegionTopology topology) {
@@ -320,6 +323,7 @@ public final class IngestService implements LocalPartitions {
     }
 
     private void pollPartitions() {
+        diskForecast.recordUsableBytes(endpoint.monotonicNanos(), endpoint.storage()::getUsableBytes);
         for (HostedPartition partition : List.copyOf(partitions.values())) {
             PartitionEntry entry = partition.getMember().getEntry();
             if (!isReleased(partition.getMember())) {
@@ -353,6 +357,15 @@ public final class IngestService implements LocalPartitions {
                             .definition(),
                     entry);
         }
+    }
+
+    public ClusterStatus.DiskStatus describeDisk() {
+        return new ClusterStatus.DiskStatus(
+                endpoint.storage().getUsableBytes(),
+                diskForecast.findSecondsUntilFull(),
+                partitions.values().stream()
+                        .flatMap(partition -> Stream.ofNullable(partition.findTrimHold()))
+                        .toList());
     }
 
     /** See {@link DiskProbe#findProblem}. */

@@ -154,4 +154,7 @@ public interface PartitionView {
 
     /** Keeps rows at or after {@code time} from being trimmed, whatever the retention. The initial value keeps all. */
     void setConsumerFloor(long time);
+
+    /** Names the query that needs the rows at the consumer floor. */
+    void setFloorHolder(String query);
 }

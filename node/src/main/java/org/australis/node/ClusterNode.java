@@ -104,6 +104,7 @@ public final class ClusterNode {
                 ingest::listUnrepairedPartitions,
                 heapUsedBytes,
                 ingest::findDiskProblem,
+                ingest::describeDisk,
                 () -> describeCatalogProblem(voter));
         status.start();
         storedData = new StoredData(endpoint, catalog, status::fetchFragmentStatuses);
@@ -178,6 +179,10 @@ public final class ClusterNode {
     /** Returns the status of the replicas on this node. */
     public List<ClusterStatus.FragmentStatus> listFragmentStatuses() {
         return fragments.listStatuses();
+    }
+
+    public ClusterStatus.DiskStatus describeDisk() {
+        return ingest.describeDisk();
     }
 
     public List<ClusterStatus.FallbackStatus> listFallbackStatuses() {

@@ -40,6 +40,7 @@ import org.australis.runtime.ProcessEnvironment;
 import org.australis.runtime.StorageStatistics;
 import org.australis.transport.session.LinkStatistics;
 import org.australis.transport.session.TrafficClass;
+import org.jspecify.annotations.Nullable;
 
 /** The metrics of one node. A scrape sends nothing to other nodes, so it works during a split. */
 final class NodeMetrics {
@@ -148,6 +149,7 @@ final class NodeMetrics {
     private List<MetricSnapshot> collectQueueMetrics() {
         LinkStatistics links = node.getLinkStatistics();
         InputStatistics input = node.getInputStatistics();
+        ClusterStatus.DiskStatus disk = node.describeDisk();
         return List.of(
                 createEnumGauge(
                         "australis_event_loop_queue_length",
@@ -165,6 +167,8 @@ final class NodeMetrics {
                         "australis_fallback_heads",
                         "Fallback heads that run on this node.",
                         node.listFallbackStatuses().size()),
+                createForecastGauge(disk.secondsUntilFull()),
+                createTrimHoldGauge(disk.trimHolds()),
                 createGauge("australis_relayed_links", "Links that pass through a relay.", links.relayedLinkCount()),
                 createCounter("australis_wan_sent_bytes", "Frames sent to nodes of other regions.", (double)
                         links.wanSentBytes()),
@@ -174,6 +178,25 @@ final class NodeMetrics {
                         input.fetchedBytes()),
                 createGauge("australis_input_buffered_bytes", "Selected rows in memory.", input.bufferedBytes()),
                 createGauge("australis_input_spilled_bytes", "Selected rows in direct memory.", input.spilledBytes()));
+    }
+
+    private static MetricSnapshot createForecastGauge(@Nullable Long secondsUntilFull) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
+                .name("australis_disk_full_seconds")
+                .help("Time until input is refused for disk space, while the use grows.");
+        if (secondsUntilFull != null) {
+            gauge.dataPoint(createPoint(Labels.EMPTY, secondsUntilFull.doubleValue()));
+        }
+        return gauge.build();
+    }
+
+    private static MetricSnapshot createTrimHoldGauge(List<ClusterStatus.TrimHold> holds) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
+                .name("australis_ingest_trim_held")
+                .help("1 for each ingest log that keeps rows beyond its retention.");
+        holds.forEach(hold -> gauge.dataPoint(
+                createPoint(Labels.of("table", hold.table(), "region", hold.region(), "holder", hold.holder()), 1)));
+        return gauge.build();
     }
 
     private static <T extends Enum<T>> MetricSnapshot createEnumGauge(

@@ -2,6 +2,8 @@ package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
@@ -11,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.io.Capacities;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +62,9 @@ class DiskShortageTest {
         }
         assertThat(acknowledgements.getLast()).isNotDone();
         assertThat(listMembers()).isEqualTo(members);
+        ClusterStatus.DiskStatus disk =
+                script.cluster.getNode(members.getFirst().getFirst()).describeDisk();
+        assertThat(disk.secondsUntilFull()).isZero();
 
         script.sendSegment(3, 5, SILENCE_END);
         sendSeconds(60, 1, 2, 3);
@@ -82,6 +88,31 @@ class DiskShortageTest {
 
         assertThat(script.cluster.listMembers(READINGS, "r1")).hasSize(3).doesNotContain(member);
         assertThat(acknowledgements.getLast()).isCompleted();
+    }
+
+    @Test
+    void statusGivesTheTimeUntilADiskIsFullAndTheQueryThatPreventsTrimming() {
+        String member = script.cluster.listMembers(READINGS, "r1").getFirst();
+        limitDisk(member, LOW_BYTES + 10 * HEADROOM_BYTES);
+        long usedBytes = getDisk(member).getUsedBytes();
+
+        sendSeconds(100, 1);
+
+        long growthBytes = getDisk(member).getUsedBytes() - usedBytes;
+        ClusterStatus.DiskStatus disk = script
+                .cluster
+                .await(script.cluster.getAdmin().getStatus(""))
+                .nodes()
+                .stream()
+                .filter(node -> node.name().equals(member))
+                .findFirst()
+                .orElseThrow()
+                .disk();
+        assertThat(disk.secondsUntilFull())
+                .isCloseTo(100 * (10 * HEADROOM_BYTES - growthBytes) / growthBytes, withinPercentage(20));
+        assertThat(disk.trimHolds())
+                .extracting(ClusterStatus.TrimHold::region, ClusterStatus.TrimHold::holder)
+                .containsExactly(tuple("r1", "query q"));
     }
 
     @Test

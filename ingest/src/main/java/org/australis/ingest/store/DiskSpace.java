@@ -24,6 +24,11 @@ public enum DiskSpace {
         return usableBytes < LOW_BYTES ? LOW : AMPLE;
     }
 
+    /** Returns how much can be written until the disk is {@link #LOW}. */
+    public static long computeAmpleBytes(long usableBytes) {
+        return Math.max(0, usableBytes - LOW_BYTES);
+    }
+
     /** Returns the unused part of the space between {@link #LOW} and {@link #FULL}, from 0 to 1. */
     public static double computeReserveFraction(long usableBytes) {
         return Math.clamp((double) (usableBytes - FULL_BYTES) / (LOW_BYTES - FULL_BYTES), 0, 1);

@@ -70,6 +70,7 @@ public final class MemberView implements PartitionView {
     private List<MemberStream> committedStreams = List.of();
     private StreamRuns<ReceivedInput> inputs = new StreamRuns<>();
     private long consumerFloor = Timestamps.BEGINNING;
+    private String floorHolder = "";
     private boolean isCopyOfLog = true;
 
     MemberView(PartitionStore store, Environment environment) {
@@ -262,6 +263,15 @@ public final class MemberView implements PartitionView {
     @Override
     public void setConsumerFloor(long time) {
         consumerFloor = time;
+    }
+
+    public String getFloorHolder() {
+        return floorHolder;
+    }
+
+    @Override
+    public void setFloorHolder(String query) {
+        floorHolder = query;
     }
 
     @Override

@@ -42,6 +42,7 @@ import org.australis.protocol.admin.ClusterStatus.NodeStatus;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 import org.australis.protocol.security.Permission;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /** Serves GET_STATUS by asking every node, so it shows what is reachable from this side of a split. */
 public final class StatusService {
@@ -66,6 +67,7 @@ public final class StatusService {
 
             boolean overloaded,
             String catalogProblem,
+            ClusterStatus.@Nullable DiskStatus disk,
             List<PartitionId> unrepairedPartitions,
             List<ScanErrors> scanErrors,
             List<ClusterStatus.FallbackStatus> fallbackHeads,
@@ -79,6 +81,7 @@ public final class StatusService {
 
     private final LongSupplier heapUsedBytes;
     private final Supplier<String> diskProblem;
+    private final Supplier<ClusterStatus.DiskStatus> diskStatus;
     private final Supplier<String> catalogProblem;
 
     public StatusService(
@@ -89,6 +92,7 @@ public final class StatusService {
             Supplier<List<PartitionId>> unrepairedPartitions,
             LongSupplier heapUsedBytes,
             Supplier<String> diskProblem,
+            Supplier<ClusterStatus.DiskStatus> diskStatus,
             Supplier<String> catalogProblem) {
         this.endpoint = endpoint;
         this.catalog = catalog;
@@ -98,6 +102,7 @@ public final class StatusService {
 
         this.heapUsedBytes = heapUsedBytes;
         this.diskProblem = diskProblem;
+        this.diskStatus = diskStatus;
         this.catalogProblem = catalogProblem;
     }
 
@@ -145,6 +150,7 @@ public final class StatusService {
                 diskProblem.get(),
                 overloaded,
                 catalogProblem.get(),
+                isCallerForeign ? null : diskStatus.get(),
                 isCallerForeign ? List.of() : unrepairedPartitions.get(),
                 isCallerForeign ? List.of() : fragmentHost.listScanErrors(),
                 isCallerForeign ? List.of() : fragmentHost.listFallbackStatuses(),
@@ -197,7 +203,17 @@ public final class StatusService {
                         .handle((report, error) -> {
                             if (error != null) {
                                 return new NodeStatus(
-                                        node.name(), node.region(), node.url(), false, false, 0, false, "", false, "");
+                                        node.name(),
+                                        node.region(),
+                                        node.url(),
+                                        false,
+                                        false,
+                                        0,
+                                        false,
+                                        "",
+                                        false,
+                                        "",
+                                        null);
                             }
                             addFragments(fragmentsByQuery, report);
                             scanErrors.addAll(report.scanErrors());
@@ -216,7 +232,8 @@ public final class StatusService {
                                     report.diskLow(),
                                     report.diskProblem(),
                                     report.overloaded(),
-                                    report.catalogProblem());
+                                    report.catalogProblem(),
+                                    report.disk());
                         }))
                 .toList());
         CompletableFuture<List<StreamAdministration.TableStatus>> streamsByTable = Futures.collectAll(tables.stream()

@@ -42,6 +42,7 @@ public record ClusterStatus(
      * @param diskProblem "full" or "stalled" if it answers but cannot write, or empty
      * @param overloaded whether live work was queued for over 200 ms, or has used half of its deadline
      * @param catalogProblem why it does not count as a catalog voter or cannot update its copy, or empty
+     * @param disk null if it has not answered
      */
     public record NodeStatus(
             String name,
@@ -56,7 +57,24 @@ public record ClusterStatus(
             String diskProblem,
 
             boolean overloaded,
-            String catalogProblem) {}
+            String catalogProblem,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            DiskStatus disk) {}
+
+    /**
+     * The disk of a node.
+     *
+     * @param secondsUntilFull by the growth of the last minutes; null if there is none, or the node has no ingest log
+     */
+    public record DiskStatus(long usableBytes, @Nullable Long secondsUntilFull, List<TrimHold> trimHolds) {}
+
+    /**
+     * An ingest log that keeps rows beyond its table's retention.
+     *
+     * @param holder "query NAME", "the slowest stream" or "a backup"
+     */
+    public record TrimHold(String table, String region, String holder) {}
 
     /**
      * A stream.
