@@ -94,6 +94,8 @@ class DiskShortageTest {
     void statusGivesTheTimeUntilADiskIsFullAndTheQueryThatPreventsTrimming() {
         String member = script.cluster.listMembers(READINGS, "r1").getFirst();
         limitDisk(member, LOW_BYTES + 10 * HEADROOM_BYTES);
+        // The restart discards the samples of the unlimited disk.
+        script.world.getProcess(member).restart();
         long usedBytes = getDisk(member).getUsedBytes();
 
         sendSeconds(100, 1);
