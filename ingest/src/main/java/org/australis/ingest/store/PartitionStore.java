@@ -40,7 +40,7 @@ public final class PartitionStore {
     private static final int MAX_SALVAGED_ENTRY_COUNT = 256;
 
     /** The files of offers are smaller than those of the log, so that they fit the rest of a full disk. */
-    private static final int OFFER_CHUNK_DIVISOR = 8;
+    private static final long MAX_OFFER_CHUNK_BYTES = 4 << 20;
 
     private final TableDefinition table;
     private final CheckpointFiles checkpoints;
@@ -91,7 +91,7 @@ public final class PartitionStore {
                 PauseMigration.markAbandonedSpans(log, committed, isTableOfFirstRelease);
             }
             logged = replayUncommittedEntries();
-            offers = new OfferLog(environment, directory + "/offers", maxChunkBytes / OFFER_CHUNK_DIVISOR);
+            offers = new OfferLog(environment, directory + "/offers", Math.min(maxChunkBytes, MAX_OFFER_CHUNK_BYTES));
         } catch (AustralisException | UncheckedIOException exception) {
             rows.close();
             throw exception;
