@@ -87,13 +87,14 @@ final class HostedPartition implements Member.Listener {
         member = new Member(endpoint, catalog, topology, epochGuard, transferMemory, store, directory, entry, this);
         spaceGuard = new SpaceGuard(endpoint, catalog, member);
         sequencer = new Sequencer(member, spaceGuard);
-        ClockGuard clockGuard = new ClockGuard(member, endpoint.environment().clock(), this::getClockSkew);
+        ClockGuard clockGuard = new ClockGuard(member, endpoint.environment().clock(), () -> clockSkew);
         gateway = new SourceGateway(endpoint.environment(), catalog, member, sequencer, clockGuard);
         coordinator = new StreamCoordinator(member, gateway, clockGuard::getRefusedTime);
         reconciler = new CatalogReconciler(endpoint, catalog, member);
         pauseFiller = new PauseFiller(endpoint, catalog, member);
         clockSkew = ClockSkew.fromTable(table);
         applyRetention(table);
+        adoptTable();
     }
 
     Member getMember() {
@@ -190,19 +191,15 @@ final class HostedPartition implements Member.Listener {
         }
     }
 
-    private ClockSkew getClockSkew() {
-        adoptTableOptions();
-        return clockSkew;
-    }
-
-    /** ALTER TABLE can change the options. */
-    private void adoptTableOptions() {
+    /** ALTER TABLE can add columns and change the options. */
+    void adoptTable() {
         String name = member.getEntry().id().table();
         long version = catalog.getSnapshot().getEntryVersion(TableEntry.KIND, name);
         if (version != tableVersion && version != 0) {
             tableVersion = version;
             TableDefinition table =
                     catalog.getSnapshot().get(TableEntry.KIND, name).definition();
+            store.applyTable(table);
             clockSkew = ClockSkew.fromTable(table);
             if (table.resolveRetentionNanos() != retentionNanos) {
                 applyRetention(table);
@@ -218,7 +215,6 @@ final class HostedPartition implements Member.Listener {
     }
 
     private void runMaintenance() {
-        adoptTableOptions();
         gateway.announceCommit(true);
         long expiredBefore = retentionHorizon.advanceHorizon(
                 store.getCommitted().computeCompleteTime(),

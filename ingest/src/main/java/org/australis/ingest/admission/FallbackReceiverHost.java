@@ -127,10 +127,10 @@ public final class FallbackReceiverHost {
             open.streamsBySource.forEach(
                     (session, streams) -> open.receiver.recordSourceActivity(streams, session.getSilenceNanos()));
             open.receiver.limitOffers();
-            if (!open.streamsBySource.isEmpty()) {
-                open.lastSourceNanos = now;
-            } else if (now - open.lastSourceNanos
-                    > GRACE_TIMEOUT_COUNT * endpoint.timeouts().sessionTimeoutNanos()) {
+            open.lastSourceNanos = open.streamsBySource.isEmpty() ? open.lastSourceNanos : now;
+            if (!canReceive(id)
+                    || now - open.lastSourceNanos
+                            > GRACE_TIMEOUT_COUNT * endpoint.timeouts().sessionTimeoutNanos()) {
                 closeReceiver(id);
             }
         }

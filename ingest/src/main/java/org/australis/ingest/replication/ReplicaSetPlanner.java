@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.DroppedTableEntry;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
@@ -31,6 +32,7 @@ public final class ReplicaSetPlanner {
     private static final long FAR_MARGIN_NANOS = 10 * Timestamps.MILLISECOND;
 
     private final ClusterConfig config;
+    private final CatalogSnapshot snapshot;
     private final ClusterConfig activeConfig;
     private final RegionTopology topology;
     private final List<String> copyRegions;
@@ -38,6 +40,7 @@ public final class ReplicaSetPlanner {
 
     public ReplicaSetPlanner(ClusterConfig config, RegionTopology topology, CatalogSnapshot snapshot, String table) {
         this.config = config;
+        this.snapshot = snapshot;
         this.activeConfig = NodeEntry.retainActiveNodes(snapshot, config);
         this.topology = topology;
         TableEntry tableEntry = snapshot.find(TableEntry.KIND, table);
@@ -60,7 +63,14 @@ public final class ReplicaSetPlanner {
         Map<String, Long> processIds = new TreeMap<>();
         members.forEach(node ->
                 processIds.put(node, Objects.requireNonNull(statuses.get(node)).processId()));
-        return new PartitionEntry(id, 1, members, List.of(), List.of(), processIds);
+        return new PartitionEntry(
+                id,
+                PartitionEntry.computeFirstEpoch(
+                        DroppedTableEntry.resolveEntry(snapshot, id.table()).dropCount()),
+                members,
+                List.of(),
+                List.of(),
+                processIds);
     }
 
     /** Makes later choices avoid these nodes. A primary does more work than a backup. */

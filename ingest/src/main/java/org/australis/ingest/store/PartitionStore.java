@@ -42,7 +42,6 @@ public final class PartitionStore {
     /** The files of offers are smaller than those of the log, so that they fit the rest of a full disk. */
     private static final long MAX_OFFER_CHUNK_BYTES = 4 << 20;
 
-    private final TableDefinition table;
     private final CheckpointFiles checkpoints;
     private final EntryLog log;
     private final RowLog rows;
@@ -52,6 +51,7 @@ public final class PartitionStore {
     private final OfferExpiry offerExpiry;
     private final MemberView view;
     private final UnrepairedFiles unrepairedFiles;
+    private TableDefinition table;
     private PartitionState committed;
     private PartitionState logged;
     private @Nullable StreamColumns columns;
@@ -136,6 +136,14 @@ public final class PartitionStore {
 
     public MemberView getView() {
         return view;
+    }
+
+    /** Adopts the columns that ALTER TABLE has added. */
+    public void applyTable(TableDefinition definition) {
+        if (definition.schema().size() > table.schema().size()) {
+            table = definition;
+            columns = null;
+        }
     }
 
     /** Returns the columns for the logged streams. */
