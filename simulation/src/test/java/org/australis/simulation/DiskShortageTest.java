@@ -66,7 +66,7 @@ class DiskShortageTest {
                 script.cluster.getNode(members.getFirst().getFirst()).describeDisk();
         assertThat(disk.secondsUntilFull()).isZero();
 
-        script.sendSegment(3, 5, SILENCE_END);
+        script.commitSegment(3, 5, SILENCE_END);
         sendSeconds(60, 1, 2, 3);
         // A disk that other files keep nearly full lets the streams advance only in lockstep.
         script.world.runUntil(
