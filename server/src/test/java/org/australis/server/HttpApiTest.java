@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.australis.core.io.Futures;
 import org.australis.core.wire.Json;
 import org.australis.runtime.ClusterDirectory;
+import org.australis.transport.SubscriberMemory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -241,12 +242,17 @@ class HttpApiTest {
     void limitsEventStreamsAndFreesThemOnDisconnect() throws Exception {
         createTableAndQuery("f");
         HttpRequest request = createRequest("n2", "/v1/queries/f_bright/events").build();
-        List<HttpResponse<InputStream>> responses = Stream.generate(
-                        () -> HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()))
-                .limit(65)
-                .collect(Collectors.collectingAndThen(Collectors.toList(), Futures::collectAll))
-                .get();
+        List<HttpResponse<InputStream>> responses = new ArrayList<>();
+        while (responses.size() <= SubscriberMemory.MAX_SUBSCRIBER_COUNT) {
+            responses.addAll(Stream.generate(() -> HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()))
+                    .limit(64)
+                    .collect(Collectors.collectingAndThen(Collectors.toList(), Futures::collectAll))
+                    .get());
+        }
         assertThat(responses).extracting(HttpResponse::statusCode).containsOnly(200, 503);
+        assertThat(responses)
+                .filteredOn(response -> response.statusCode() == 200)
+                .hasSizeGreaterThan(1_000);
         for (HttpResponse<InputStream> response : responses) {
             response.body().close();
         }
