@@ -186,6 +186,11 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Transp
         getAllocator().maxMessagesPerRead(Math.max(getReadLimit(), byteCount) / TcpTransport.MAX_READ_BYTES);
     }
 
+    @Override
+    public void optimizeForThroughput() {
+        NettyTransports.trySelectBbr(Objects.requireNonNull(channel));
+    }
+
     /** Returns the most bytes that one poll reads. */
     int getReadLimit() {
         return getAllocator().maxMessagesPerRead() * TcpTransport.MAX_READ_BYTES;

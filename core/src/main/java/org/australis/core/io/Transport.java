@@ -39,6 +39,9 @@ public interface Transport {
         /** Lets one poll read about {@code byteCount}, so that a busy loop, which polls rarely, does not limit the throughput. */
         default void raiseReadLimit(int byteCount) {}
 
+        /** Selects a congestion control whose rate does not fall with each lost packet, at the price of occasional short pauses. */
+        default void optimizeForThroughput() {}
+
         /** Returns whether frames have arrived that wait for the loop's spare capacity. */
         default boolean hasUndeliveredFrames() {
             return false;

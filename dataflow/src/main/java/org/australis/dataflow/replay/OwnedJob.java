@@ -42,6 +42,8 @@ final class OwnedJob implements SessionHandler {
     private final Listener listener;
     private final Session session;
     private final long startNanos;
+    private long endNanos;
+    private long creditStartNanos;
     private boolean isRunning = true;
     private long receivedBytes;
     private long byteLimit;
@@ -56,6 +58,7 @@ final class OwnedJob implements SessionHandler {
         this.start = start;
         this.listener = listener;
         startNanos = endpoint.monotonicNanos();
+        creditStartNanos = startNanos;
 
         timeout = new TransferTimeout(endpoint);
         timeout.recordActivity();
@@ -85,7 +88,12 @@ final class OwnedJob implements SessionHandler {
     }
 
     long getElapsedNanos() {
-        return endpoint.monotonicNanos() - startNanos;
+        return (isRunning ? endpoint.monotonicNanos() : endNanos) - startNanos;
+    }
+
+    /** Returns the time since the worker last lacked credit. */
+    long getCreditedNanos() {
+        return endpoint.monotonicNanos() - creditStartNanos;
     }
 
     /** Returns the longest duration of any task whose output has arrived. */
@@ -135,6 +143,15 @@ final class OwnedJob implements SessionHandler {
                                 .sum();
     }
 
+    /** Returns whether {@code other} has started no earlier, and has computed as long a span {@code factor} times as fast, also by its rows. */
+    boolean isOvertakenBy(OwnedJob other, double factor) {
+        return other.startNanos >= startNanos
+                && other.isComplete()
+                && other.findReceivedDuration() >= findReceivedDuration() + findRemainingDuration()
+                && getElapsedNanos() > factor * other.getElapsedNanos()
+                && (double) other.inputRowCount * getElapsedNanos() >= factor * inputRowCount * other.getElapsedNanos();
+    }
+
     boolean isComplete() {
         return IntStream.range(0, assignments.size())
                 .allMatch(index -> assignments.get(index).getReceivedEnd()
@@ -170,12 +187,13 @@ final class OwnedJob implements SessionHandler {
             // Without credit, the slices of slow readers have kept another waiting. The next jobs separate them.
             endSession(lacksCredit ? Outcome.FINISHED : Outcome.LOST);
         }
-        hasLackedCredit |= lacksCredit();
+        recordCreditState();
     }
 
     void endSession(Outcome outcome) {
         if (isRunning) {
             isRunning = false;
+            endNanos = endpoint.monotonicNanos();
             session.close();
             for (Assignment assignment : assignments) {
                 if (outcome != Outcome.FINISHED && isRequired() && !assignment.isReceived()) {
@@ -240,10 +258,17 @@ final class OwnedJob implements SessionHandler {
         receivedBytes += output.slice().estimateBytes();
         peakBytes = output.peakBytes();
         inputRowCount = output.inputRowCount();
-        hasLackedCredit |= lacksCredit();
+        recordCreditState();
 
         if (!assignment.isReceived()) {
             assignment.addSlice(output.slice());
+        }
+    }
+
+    private void recordCreditState() {
+        if (lacksCredit()) {
+            hasLackedCredit = true;
+            creditStartNanos = endpoint.monotonicNanos();
         }
     }
 

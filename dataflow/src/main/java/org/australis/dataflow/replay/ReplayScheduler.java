@@ -38,6 +38,9 @@ final class ReplayScheduler implements OwnedJob.Listener {
     /** A job that is this many times slower than another is moved to a less busy worker. */
     private static final int STRAGGLER_FACTOR = 4;
 
+    /** The same for a job that a lane waits for while the results of later ones are ready. */
+    private static final double OVERTAKEN_FACTOR = 2;
+
     private final Endpoint endpoint;
     private final WorkerDirectory workers;
     private final JobSizer sizer;
@@ -99,10 +102,9 @@ final class ReplayScheduler implements OwnedJob.Listener {
                 sizer.recordJob(job);
                 referenceCost = job.isComplete() ? job.computeUnitCost() : referenceCost;
             }
-            case REFUSED ->
-                workers.suspendWorker(job.getWorker(), 2 * endpoint.timeouts().retryIntervalNanos());
+            case REFUSED -> workers.recordRefusal(job.getWorker());
             case LOST -> {
-                suspendFailedWorker(job);
+                workers.recordFailure(job.getWorker());
                 localExpiryNanos =
                         endpoint.monotonicNanos() + endpoint.timeouts().retryIntervalNanos();
             }
@@ -127,8 +129,13 @@ final class ReplayScheduler implements OwnedJob.Listener {
                 job.endSession(OwnedJob.Outcome.FINISHED);
             } else if (job.isRunning() && isStraggler(job)) {
                 referenceCost = 0;
-                suspendFailedWorker(job);
+                workers.recordFailure(job.getWorker());
                 job.endSession(OwnedJob.Outcome.FINISHED);
+            } else if (job.isRunning() && isOvertaken(job)) {
+                workers.recordFailure(job.getWorker());
+                listRunningJobs().stream()
+                        .filter(other -> other.getWorker().equals(job.getWorker()))
+                        .forEach(other -> other.endSession(OwnedJob.Outcome.FINISHED));
             }
         }
         budget.grantCredit(jobs);
@@ -144,13 +151,19 @@ final class ReplayScheduler implements OwnedJob.Listener {
         return referenceCost > 0 && job.computeUnitCost() > STRAGGLER_FACTOR * referenceCost && isSlowerThanInput(job);
     }
 
+    /** A job that has sent most of its output ends sooner than a new one. */
+    private boolean isOvertaken(OwnedJob job) {
+        return job.getElapsedNanos() > endpoint.timeouts().sessionTimeoutNanos()
+                && job.getCreditedNanos() > endpoint.timeouts().sessionTimeoutNanos() / 2
+                && !job.isRequired()
+                && job.findRemainingDuration() > job.findReceivedDuration() / 2
+                && job.isNextFor(ReplayReader::isWaiting)
+                && jobs.stream().anyMatch(other -> job.isOvertakenBy(other, OVERTAKEN_FACTOR));
+    }
+
     private boolean isSlowerThanInput(OwnedJob job) {
         return job.getElapsedNanos()
                 > job.findReceivedDuration() + 2 * endpoint.timeouts().sessionTimeoutNanos();
-    }
-
-    private void suspendFailedWorker(OwnedJob job) {
-        workers.suspendWorker(job.getWorker(), 10 * endpoint.timeouts().sessionTimeoutNanos());
     }
 
     private void startJobs(long nowNanos) {

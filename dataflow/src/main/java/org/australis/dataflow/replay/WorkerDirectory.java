@@ -24,6 +24,7 @@ final class WorkerDirectory {
     private final Endpoint endpoint;
     private final Map<Long, DeployedQuery> queries;
     private final Map<String, Long> retryNanosByNode = new HashMap<>();
+    private final Map<String, Long> failureExpiryNanosByNode = new HashMap<>();
 
     /** Null after a change of the catalog. */
     private @Nullable WorkerPool pool;
@@ -86,8 +87,13 @@ final class WorkerDirectory {
     private @Nullable String findFirstAvailable(
             List<ClusterConfig.Node> workers, Collection<String> busyNodes, int maxJobCount) {
         retryNanosByNode.values().removeIf(retryNanos -> retryNanos <= endpoint.monotonicNanos());
-        return workers.stream()
-                .map(ClusterConfig.Node::name)
+        failureExpiryNanosByNode.values().removeIf(expiryNanos -> expiryNanos <= endpoint.monotonicNanos());
+        List<String> names = workers.stream().map(ClusterConfig.Node::name).toList();
+        // If most workers have failed, the cause was the network or the input.
+        boolean avoidsFailed =
+                2 * names.stream().filter(failureExpiryNanosByNode::containsKey).count() <= names.size();
+        return names.stream()
+                .filter(name -> !(avoidsFailed && failureExpiryNanosByNode.containsKey(name)))
                 .filter(name ->
                         !retryNanosByNode.containsKey(name) && Collections.frequency(busyNodes, name) < maxJobCount)
                 .findFirst()
@@ -98,8 +104,16 @@ final class WorkerDirectory {
         return getPool().liveNodes().contains(worker.name());
     }
 
-    void suspendWorker(String node, long durationNanos) {
-        retryNanosByNode.merge(node, endpoint.monotonicNanos() + durationNanos, Math::max);
+    void recordRefusal(String node) {
+        retryNanosByNode.put(
+                node, endpoint.monotonicNanos() + 2 * endpoint.timeouts().retryIntervalNanos());
+    }
+
+    /** Records that {@code node} has lost a job, or has been much slower than others. */
+    void recordFailure(String node) {
+        recordRefusal(node);
+        failureExpiryNanosByNode.put(
+                node, endpoint.monotonicNanos() + 10 * endpoint.timeouts().sessionTimeoutNanos());
     }
 
     /**

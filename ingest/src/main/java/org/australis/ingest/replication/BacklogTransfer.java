@@ -249,6 +249,7 @@ final class BacklogTransfer {
 
         @Override
         public void onOpen() {
+            session.optimizeForThroughput();
             task.scheduleSteps();
         }
 

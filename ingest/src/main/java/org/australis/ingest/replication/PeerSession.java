@@ -50,6 +50,10 @@ final class PeerSession implements SessionHandler {
         return session.isOpen();
     }
 
+    void optimizeForThroughput() {
+        session.optimizeForThroughput();
+    }
+
     boolean isWritable() {
         return session.isWritable();
     }

@@ -429,6 +429,9 @@ final class Link {
     private Path createPath(Transport.Connection connection, Path.Kind kind) {
         if (trafficClass == TrafficClass.BULK) {
             connection.deliverInBackground();
+            if (messenger.isNodeOfOtherRegion(peerName)) {
+                connection.optimizeForThroughput();
+            }
         } else if (trafficClass.detectsStalls() && principal.role() == Role.NODE) {
             // A node has a LIVE link to most others, and all that a poll reads stays in memory until its turn.
             connection.raiseReadLimit(messenger.getCreditBytes() / (trafficClass == TrafficClass.LIVE ? 4 : 1));

@@ -85,6 +85,7 @@ final class LinkStripes {
         if (link.isRelayed() || stripes.size() >= MAX_STRIPE_COUNT) {
             return null;
         }
+        connection.optimizeForThroughput();
         stripes.add(new Stripe(connection));
         return stripes.getLast();
     }

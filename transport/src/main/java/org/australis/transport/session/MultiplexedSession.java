@@ -119,6 +119,13 @@ final class MultiplexedSession implements Session {
     }
 
     @Override
+    public void optimizeForThroughput() {
+        if (link != null) {
+            link.getActivePath().connection.optimizeForThroughput();
+        }
+    }
+
+    @Override
     public long getRoundTripNanos() {
         return peerClock.getRoundTripNanos();
     }

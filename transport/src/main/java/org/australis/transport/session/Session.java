@@ -73,6 +73,9 @@ public interface Session {
      */
     void raiseReadLimit(int byteCount);
 
+    /** See {@code Transport.Connection.optimizeForThroughput}. It applies to the session's current connection, which must carry no live data. */
+    void optimizeForThroughput();
+
     /** Returns the smallest recent round trip of the connection, or 0 if none has been measured. */
     long getRoundTripNanos();
 
