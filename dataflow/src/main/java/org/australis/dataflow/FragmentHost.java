@@ -27,6 +27,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FragmentFailures;
 import org.australis.dataflow.deployment.FragmentId;
+import org.australis.dataflow.fallback.FallbackHost;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.head.HeadHost;
 import org.australis.dataflow.input.InputService;
@@ -60,6 +61,7 @@ public final class FragmentHost {
     private final InputService input;
     private final ReplayService replay;
     private final HeadHost heads;
+    private final FallbackHost fallbackHeads;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final ReaderLeases readerLeases;
     private final ReplicaPoller poller;
@@ -106,6 +108,12 @@ public final class FragmentHost {
         input = new InputService(endpoint, catalog);
         replay = new ReplayService(endpoint, input.getCommittedInput(), resources.meter(), queries);
         heads = new HeadHost(endpoint, resources, input, replay);
+        fallbackHeads = new FallbackHost(
+                endpoint,
+                catalog,
+                heads,
+                input,
+                new FallbackHost.Replicas(this::isOverloaded, guard::isStateScarce, this::prepareForScan));
         ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
     }
 
@@ -123,6 +131,7 @@ public final class FragmentHost {
         fileTransfer.start();
         inputServer.start();
         replay.start();
+        fallbackHeads.start();
         Futures.addCallbacks(
                 inputServer.awaitFirstSubscription(), firstScan::complete, firstScan::completeExceptionally);
         LoadMeter meter = new LoadMeter(endpoint.environment().clock());
@@ -160,6 +169,10 @@ public final class FragmentHost {
                 .filter(replica -> !replica.isClosed())
                 .map(StageReplica::getStatus)
                 .toList();
+    }
+
+    public List<ClusterStatus.FallbackStatus> listFallbackStatuses() {
+        return fallbackHeads.listStatuses();
     }
 
     public List<ScanErrors> listScanErrors() {
@@ -393,6 +406,11 @@ public final class FragmentHost {
             failures.recordFailure(
                     id, FailureEntry.Cause.ERROR, reason, Timestamps.BEGINNING, false, Timestamps.BEGINNING);
         }
+    }
+
+    private void prepareForScan() {
+        startPolling();
+        firstScan.complete(null);
     }
 
     /** A node that has never run a replica needs no frequent timer. */

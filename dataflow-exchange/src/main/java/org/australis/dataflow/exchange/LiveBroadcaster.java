@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.australis.core.io.HeapBudget;
+import org.australis.core.io.Timeouts;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.FeedMessage;
@@ -102,6 +103,12 @@ public final class LiveBroadcaster {
         account = endpoint.heap().openAccount(HeapBudget.Holder.FEED_HISTORY);
         this.stableFrontier = stableFrontier;
         liveFrontier = stableFrontier;
+    }
+
+    /** Returns the {@code maxHoldNanos} of a query's result. A subscriber can wait for up to two polls, within a sixth of the bound. */
+    public static long computeSubscriberHoldNanos(Timeouts timeouts, long maxDelayNanos) {
+        long periodNanos = timeouts.retryIntervalNanos();
+        return Math.min(2, maxDelayNanos / 6 / periodNanos) * periodNanos;
     }
 
     public void addSubscriber(Session session, long from) {

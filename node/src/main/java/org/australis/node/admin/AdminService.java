@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
@@ -21,6 +22,7 @@ import org.australis.catalog.metadata.TableIdentityEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.AlertTiming;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.fallback.FallbackPlacement;
 import org.australis.engine.plan.Monotonicity;
 import org.australis.ingest.StreamAdministration;
 import org.australis.protocol.RpcMethod;
@@ -67,6 +69,7 @@ public final class AdminService {
     private final PurgeConfirmer purges;
     private final ScriptRunner scriptRunner;
     private final RecentScripts scripts;
+    private final FallbackPlacement fallbackPlacement;
 
     public AdminService(
             Endpoint endpoint,
@@ -77,6 +80,7 @@ public final class AdminService {
         this.budget = MemoryBudget.createHeapShare("the scripts and reference tables", endpoint.heap(), 8);
         this.catalog = catalog;
         this.scripts = new RecentScripts(endpoint.scheduler());
+        this.fallbackPlacement = new FallbackPlacement(endpoint.config());
         this.committer = new DraftCommitter(catalog, endpoint.scheduler());
         this.purges = new PurgeConfirmer(endpoint, catalog);
         this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, purges, streams, statusFetcher);
@@ -236,16 +240,25 @@ public final class AdminService {
                         versions.entries().getFirst().computeRecordStart()));
     }
 
-    private CompletableFuture<AdminMethods.QueryVersions> describeVersions(NameRequest request) {
+    private CompletableFuture<AdminMethods.QueryVersions> describeVersions(AdminMethods.VersionsRequest request) {
         long requestNanos = endpoint.monotonicNanos();
-        return readVersions(request)
+        return readVersions(new NameRequest(request.name()))
                 .thenApply(versions -> new AdminMethods.QueryVersions(
                         versions.entries().stream()
                                 .map(version -> describeVersion(version, versions, version.computeRecordStart()))
                                 .toList(),
                         listRecomputationIds(versions.entries()),
                         versions.failedSpans(),
+                        listFallbackHosts(versions.entries().getLast(), request.region()),
                         !catalog.isSynchronizedSince(requestNanos)));
+    }
+
+    /** A subscriber that reaches no node of its own region can use those of this node's. */
+    private List<String> listFallbackHosts(QueryEntry query, String subscriberRegion) {
+        return Stream.of(subscriberRegion, endpoint.region())
+                .distinct()
+                .flatMap(region -> fallbackPlacement.listHosts(catalog.getSnapshot(), query, region).stream())
+                .toList();
     }
 
     private static List<Long> listRecomputationIds(List<QueryEntry> versions) {
