@@ -2,8 +2,6 @@ package org.australis.runtime;
 
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
-import java.lang.management.CompilationMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -254,10 +252,12 @@ final class NettyEventLoop implements Scheduler {
 
     @Override
     public long getCompilationNanos() {
-        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-        return compiler == null || !compiler.isCompilationTimeMonitoringSupported()
-                ? NO_COMPILER
-                : compiler.getTotalCompilationTime() * Timestamps.MILLISECOND;
+        return JitCompiler.getCompilationNanos();
+    }
+
+    @Override
+    public void lowerCompilerPriority() {
+        offloadPool.execute(JitCompiler::lowerPriority);
     }
 
     @Override

@@ -10,6 +10,7 @@ import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Futures;
 import org.australis.node.ClusterNode;
 import org.australis.runtime.ClusterDirectory;
+import org.australis.runtime.JitCompiler;
 import org.australis.runtime.ListenAddresses;
 import org.australis.runtime.ProcessEnvironment;
 import org.australis.runtime.security.ClusterCredentials;
@@ -134,6 +135,11 @@ public final class NodeServer implements AutoCloseable {
 
     private static ClusterNode startClusterNode(ProcessEnvironment process, Endpoint endpoint) {
         ClusterNode node = new ClusterNode(endpoint, NodeMetrics::getHeapUsedBytes);
+        // In one region there is no split to prepare for, and a new query on busy cores should get its compiled code
+        // soon.
+        if (endpoint.config().listRegions().size() > 1) {
+            JitCompiler.lowerPriorityWhenWarm(endpoint.scheduler());
+        }
         SourceSender.deleteSpools(endpoint.storage());
         QuerySubscription.deleteSpools(endpoint.storage());
         var _ = node.awaitFirstScan().thenRun(HeapPreToucher::startIfEnabled);

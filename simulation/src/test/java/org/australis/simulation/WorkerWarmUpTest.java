@@ -33,7 +33,7 @@ class WorkerWarmUpTest {
     @Test
     void everyJobRunsOnAWorkerThatHasRunItsQueries() {
         Simulation simulation = startSimulation(DENSE_STEP_ROW_COUNT, 0);
-        simulation.runFor(30 * SECOND);
+        simulation.runFor(60 * SECOND);
         Map<String, Long> stepCounts = new TreeMap<>(warmUpStepCountsByNode);
         simulation.getNetwork().isolate("r2");
         simulation.runFor(30 * SECOND);
@@ -52,8 +52,8 @@ class WorkerWarmUpTest {
 
     @Test
     void warmUpContinuesWhileTheCompilersAreBusyAndChangesNoOutput() {
-        Simulation simulation = startSimulation(DENSE_STEP_ROW_COUNT, 50 * SECOND);
-        simulation.runFor(15 * SECOND);
+        Simulation simulation = startSimulation(DENSE_STEP_ROW_COUNT, 80 * SECOND);
+        simulation.runFor(45 * SECOND);
         simulation.getNetwork().isolate("r2");
         simulation.runFor(15 * SECOND);
         Map<String, Long> stepCounts = new TreeMap<>(warmUpStepCountsByNode);
@@ -68,7 +68,7 @@ class WorkerWarmUpTest {
 
     @Test
     void sparseInputStartsNoWarmUp() {
-        startSimulation(Capacities.DEFAULT.stepRowCount(), 50 * SECOND).runFor(35 * SECOND);
+        startSimulation(Capacities.DEFAULT.stepRowCount(), 80 * SECOND).runFor(55 * SECOND);
 
         assertThat(warmUpStepCountsByNode).isEmpty();
     }

@@ -69,6 +69,9 @@ public interface Scheduler {
         return NO_COMPILER;
     }
 
+    /** From now on, the optimizing JIT compiler gets only the processing time that other threads leave. */
+    default void lowerCompilerPriority() {}
+
     /** Returns whether a computation is short enough to run on the loop, instead of through {@link #runOnWorker}. */
     boolean canRunOnLoop(long estimatedNanos);
 

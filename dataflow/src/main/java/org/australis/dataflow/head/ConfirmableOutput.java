@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.Pipeline;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,28 @@ final class ConfirmableOutput {
             entries.removeFirst();
         }
         return entries.isEmpty() ? null : entries.getFirst();
+    }
+
+    /**
+     * Forgets each leading run of adjacent spans that is shorter than {@code minDuration} and that a span which cannot be confirmed follows.
+     * The last run counts as followed by one if it ends before {@code minLastEnd}.
+     */
+    void discardShortRuns(long minDuration, long minLastEnd) {
+        while (!entries.isEmpty()) {
+            long minEnd = Timestamps.add(entries.getFirst().from(), minDuration);
+            int count = 0;
+            long end = entries.getFirst().from();
+            while (count < entries.size()
+                    && end < minEnd
+                    && entries.get(count).from() == end
+                    && entries.get(count).canBeVouched()) {
+                end = entries.get(count++).to();
+            }
+            if (end >= minEnd || (count == entries.size() && end >= minLastEnd)) {
+                return;
+            }
+            entries.subList(0, Math.max(1, count)).clear();
+        }
     }
 
     boolean startsAfter(long time) {

@@ -281,6 +281,14 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
                         union.getStableFrontier(),
                         getState().getStateBytes()),
                 getNowNanos());
+        if (reader != null && hasBacklog(frontier, ReplayService.BASE_JOB_DURATION)) {
+            // The jobs stop at confirmable output, and those after it start only once the lane has passed it.
+            driver.getConfirmer()
+                    .getConfirmable()
+                    .discardShortRuns(
+                            2 * ReplayService.BASE_JOB_DURATION,
+                            Timestamps.subtract(union.getStableFrontier(), minBacklogDuration));
+        }
         // All heads of the node open their readers here at once, and so share their first job.
         if (!getState().isStepStarted()) {
             updateReader();

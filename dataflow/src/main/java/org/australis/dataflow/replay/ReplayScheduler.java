@@ -26,9 +26,6 @@ final class ReplayScheduler implements OwnedJob.Listener {
     /** The limit instead while jobs are shared. An owner that waits for one of its jobs to end misses the reads of the others. */
     private static final int MAX_SHARED_JOB_COUNT = 64;
 
-    /** An owner's further jobs use a worker while its first waits for round trips. */
-    private static final int MIN_JOBS_PER_WORKER = 3;
-
     /** With a shorter backlog, waiting for other owners takes longer than reading the input for each. */
     private static final long MIN_SHARED_BACKLOG = 9 * ReplayService.BASE_JOB_DURATION;
 
@@ -222,8 +219,7 @@ final class ReplayScheduler implements OwnedJob.Listener {
     private @Nullable String findWorker(Map<ReplayReader, Span> gaps, List<OwnedJob> runningJobs) {
         List<String> busyNodes = runningJobs.stream().map(OwnedJob::getWorker).toList();
         // A job has at most one thread per task.
-        int maxJobCount =
-                Math.max(MIN_JOBS_PER_WORKER, Math.ceilDiv(RunningJob.findMaxThreadCount(endpoint), gaps.size()));
+        int maxJobCount = Math.ceilDiv(RunningJob.findMaxThreadCount(endpoint), gaps.size());
         JobCell cell = findSharedCell(gaps);
         return cell == null
                 ? workers.findWorker(collectInputRegions(gaps), busyNodes, maxJobCount)

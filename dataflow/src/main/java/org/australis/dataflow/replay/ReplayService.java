@@ -1,7 +1,7 @@
 package org.australis.dataflow.replay;
 
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
@@ -14,12 +14,15 @@ public final class ReplayService {
     /** Scans with a lookback up to this duration share their jobs, whose spans are this duration times a power of 2. */
     public static final long BASE_JOB_DURATION = 10 * Timestamps.SECOND;
 
+    /** The input of one region commits sooner and is sparser, so its jobs would give those of all regions a wrong size. */
+    private record SchedulerKey(long jobDuration, boolean readsSeveralRegions) {}
+
     private final Endpoint endpoint;
     private final ReplayWorker worker;
     private final WorkerDirectory workers;
     private final WorkerWarmUp warmUp;
     private final ReplayRoles roles;
-    private final Map<Long, ReplayScheduler> schedulersByJobDuration = new TreeMap<>();
+    private final Map<SchedulerKey, ReplayScheduler> schedulers = new LinkedHashMap<>();
 
     /** {@code queries} is the host's live map. The host calls {@link #applyCatalog} after each change. */
     public ReplayService(Endpoint endpoint, CommittedInput input, WorkMeter meter, Map<Long, DeployedQuery> queries) {
@@ -47,14 +50,15 @@ public final class ReplayService {
 
     /** Opens a reader whose first slice begins at {@code from}. Its jobs are no shorter than {@code scanLookback}, which each reads again. */
     public ReplayReader openReader(ReplayReader.Consumer consumer, long from, long scanLookback) {
-        schedulersByJobDuration.values().removeIf(ReplayScheduler::isUnused);
-        if (schedulersByJobDuration.isEmpty()) {
+        schedulers.values().removeIf(ReplayScheduler::isUnused);
+        if (schedulers.isEmpty()) {
             endpoint.scheduler().execute(roles::updateRoles);
         }
-        return schedulersByJobDuration
-                .computeIfAbsent(
-                        Math.max(1, Math.ceilDiv(scanLookback, BASE_JOB_DURATION)) * BASE_JOB_DURATION,
-                        duration -> new ReplayScheduler(endpoint, workers, duration))
+        SchedulerKey key = new SchedulerKey(
+                Math.max(1, Math.ceilDiv(scanLookback, BASE_JOB_DURATION)) * BASE_JOB_DURATION,
+                consumer.findInputRegions().size() > 1);
+        return schedulers
+                .computeIfAbsent(key, _ -> new ReplayScheduler(endpoint, workers, key.jobDuration()))
                 .openReader(consumer, from);
     }
 }

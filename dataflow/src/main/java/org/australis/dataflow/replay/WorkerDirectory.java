@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Selects the member of the {@link WorkerPool} that runs this node's next job. */
 final class WorkerDirectory {
+    /** An owner's further jobs use a worker while its first waits for round trips. One with live work gets them only for a long backlog. */
+    private static final int MIN_JOBS_PER_WORKER = 3;
+
     private final Endpoint endpoint;
     private final Map<Long, DeployedQuery> queries;
     private final Map<String, Long> retryNanosByNode = new HashMap<>();
@@ -42,7 +46,7 @@ final class WorkerDirectory {
         pool = null;
     }
 
-    /** Returns the worker that occurs least often in {@code busyNodes}, or null if all are suspended or occur {@code maxJobCount} times. */
+    /** Returns the worker that occurs least often in {@code busyNodes}, first among those of this region, or null if all are suspended or busy. A worker is busy with {@code maxJobCount} jobs at the earliest. */
     @Nullable
     String findWorker(Set<String> inputRegions, Collection<String> busyNodes, int maxJobCount) {
         List<ClusterConfig.Node> workers =
@@ -50,10 +54,13 @@ final class WorkerDirectory {
         // Owners that start together begin with different workers.
         Collections.shuffle(workers, new SplittableRandom(endpoint.name().hashCode()));
         workers.sort(Comparator.comparing(this::hasLiveWork)
+                .thenComparing(worker -> !isInOwnRegion(worker))
                 .thenComparingInt(worker -> Collections.frequency(busyNodes, worker.name()))
-                .thenComparing(worker -> !worker.name().equals(endpoint.name()))
-                .thenComparing(worker -> !isInOwnRegion(worker)));
-        return findFirstAvailable(workers, busyNodes, maxJobCount);
+                .thenComparing(worker -> !worker.name().equals(endpoint.name())));
+        return findFirstAvailable(
+                workers,
+                busyNodes,
+                worker -> hasLiveWork(worker) ? maxJobCount : Math.max(MIN_JOBS_PER_WORKER, maxJobCount));
     }
 
     /** Like {@link #findWorker}, in an order that is equal for all owners. Successive cells begin with successive workers. */
@@ -67,7 +74,7 @@ final class WorkerDirectory {
             Collections.rotate(group, -Math.floorMod(cell.index(), Math.max(1, group.size())));
             workers.addAll(group);
         }
-        return findFirstAvailable(workers, busyNodes, maxJobCount);
+        return findFirstAvailable(workers, busyNodes, _ -> Math.max(MIN_JOBS_PER_WORKER, maxJobCount));
     }
 
     /** Returns whether more nodes have heads than the replicas of one, so that several may own jobs at the same time. */
@@ -85,17 +92,19 @@ final class WorkerDirectory {
     }
 
     private @Nullable String findFirstAvailable(
-            List<ClusterConfig.Node> workers, Collection<String> busyNodes, int maxJobCount) {
+            List<ClusterConfig.Node> workers,
+            Collection<String> busyNodes,
+            ToIntFunction<ClusterConfig.Node> jobLimit) {
         retryNanosByNode.values().removeIf(retryNanos -> retryNanos <= endpoint.monotonicNanos());
         failureExpiryNanosByNode.values().removeIf(expiryNanos -> expiryNanos <= endpoint.monotonicNanos());
-        List<String> names = workers.stream().map(ClusterConfig.Node::name).toList();
+        Predicate<ClusterConfig.Node> hasFailed = worker -> failureExpiryNanosByNode.containsKey(worker.name());
         // If most workers have failed, the cause was the network or the input.
-        boolean avoidsFailed =
-                2 * names.stream().filter(failureExpiryNanosByNode::containsKey).count() <= names.size();
-        return names.stream()
-                .filter(name -> !(avoidsFailed && failureExpiryNanosByNode.containsKey(name)))
-                .filter(name ->
-                        !retryNanosByNode.containsKey(name) && Collections.frequency(busyNodes, name) < maxJobCount)
+        boolean avoidsFailed = 2 * workers.stream().filter(hasFailed).count() <= workers.size();
+        return workers.stream()
+                .filter(worker -> !(avoidsFailed && hasFailed.test(worker))
+                        && !retryNanosByNode.containsKey(worker.name())
+                        && Collections.frequency(busyNodes, worker.name()) < jobLimit.applyAsInt(worker))
+                .map(ClusterConfig.Node::name)
                 .findFirst()
                 .orElse(null);
     }

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class WorkerWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerWarmUp.class);
     private static final long POLL_INTERVAL_NANOS = 10 * Timestamps.SECOND;
+    private static final int SKIPPED_SAMPLE_COUNT = 3;
     private static final int TASKS_PER_JOB = 32;
 
     /** The warm-up ends after this many successive rounds with less than {@link #MAX_QUIET_COMPILATION_SHARE}. */
@@ -51,6 +52,7 @@ final class WorkerWarmUp {
     private final Set<Long> warmQueryIds = new HashSet<>();
     private boolean isActive;
     private int pollCount;
+    private long denseSampleCount;
 
     /** {@code queries} is the host's live map. */
     WorkerWarmUp(
@@ -92,9 +94,18 @@ final class WorkerWarmUp {
         List<DeployedQuery> coldQueries = listColdQueries(partition.id().table());
         Futures.addCallbacks(
                 sampleFinder.findSample(partition),
-                sample -> sample.ifPresentOrElse(
-                        found -> new Run(found, coldQueries).startNextJob(), () -> isActive = false),
+                sample -> sample.ifPresentOrElse(found -> startRun(found, coldQueries), () -> isActive = false),
                 _ -> isActive = false);
+    }
+
+    private void startRun(WarmUpSample sample, List<DeployedQuery> coldQueries) {
+        // The nodes with live work compile theirs first.
+        if (++denseSampleCount > SKIPPED_SAMPLE_COUNT) {
+            endpoint.scheduler().lowerCompilerPriority();
+            new Run(sample, coldQueries).startNextJob();
+        } else {
+            isActive = false;
+        }
     }
 
     private static boolean isOtherRegion(PartitionId first, PartitionId second) {

@@ -119,7 +119,7 @@ final class Dialer {
         if (sessions.isEmpty() || isNodeRemoved()) {
             connector.abandonAttempts();
             connector.abandonStandbyAttempts();
-            if (link != null && (isNodeRemoved() || now - lastUseTime > timeouts.getIdleTimeoutNanos())) {
+            if (link != null && (isNodeRemoved() || now - lastUseTime > link.getIdleTimeoutNanos())) {
                 link.close("no session uses it, or the node has been removed");
             }
             return link != null || !sessions.isEmpty();

@@ -176,6 +176,11 @@ final class Link {
         return timeouts.getFailureTimeoutNanos(dialer != null && trafficClass.detectsStalls());
     }
 
+    /** Returns how long the dialer keeps the link without a session. */
+    long getIdleTimeoutNanos() {
+        return stripes == null ? timeouts.getIdleTimeoutNanos() : stripes.getIdleTimeoutNanos();
+    }
+
     Path addPath(Transport.Connection connection, Path.Kind kind) {
         Path path = createPath(connection, kind);
         paths.addPath(path);

@@ -26,6 +26,9 @@ final class LinkStripes {
     /** A link is busy if it receives this fraction of a credit within {@link #RATE_PERIOD_NANOS}. */
     private static final int BUSY_CREDIT_DIVISOR = 8;
 
+    /** A far connection takes seconds to reach its rate, so a link with stripes stays open between the transfers of one correction. */
+    private static final int IDLE_TIMEOUT_FACTOR = 6;
+
     private static final long RATE_PERIOD_NANOS = Timestamps.SECOND;
 
     private final SessionMessenger messenger;
@@ -70,10 +73,15 @@ final class LinkStripes {
         }
     }
 
+    long getIdleTimeoutNanos() {
+        return (stripes.isEmpty() ? 1 : IDLE_TIMEOUT_FACTOR)
+                * messenger.getTimeouts().getIdleTimeoutNanos();
+    }
+
     /** On the dialer, closes the stripes of an idle link, which carry no heartbeat, and those of a former path. */
     void closeUnusedStripes(long now) {
         if (!stripes.isEmpty()
-                && (now - lastBusyNanos > messenger.getTimeouts().getIdleTimeoutNanos()
+                && (now - lastBusyNanos > getIdleTimeoutNanos()
                         || !link.getActivePath().equals(path))) {
             closeAllStripes();
         }

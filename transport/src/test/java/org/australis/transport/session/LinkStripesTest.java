@@ -90,7 +90,7 @@ class LinkStripesTest {
     void stripesOfAnIdleLinkCloseAndOpenAgain() {
         Session session = startTransfer();
         network.world.runUntil(this::isComplete, 6 * SECOND);
-        network.world.runFor(10 * SECOND);
+        network.world.runFor(35 * SECOND);
         long connectCount = links.getConnectCount();
         sentBytes = 0;
         receivedBytes = 0;
