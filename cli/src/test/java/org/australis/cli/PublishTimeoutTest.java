@@ -25,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeProducersResult.PartitionProducerState;
@@ -106,7 +107,8 @@ class PublishTimeoutTest extends SingleNodeFixture {
                                 String.valueOf(settings.get("transactional.id")), _ -> new CopyOnWriteArrayList<>())
                         .add(timeoutMillis);
             }
-            Runnable outageAction = UNRESOLVED_BROKER_ACTION.getAndSet(null);
+            Runnable outageAction =
+                    settings.containsKey("transactional.id") ? UNRESOLVED_BROKER_ACTION.getAndSet(null) : null;
             if (outageAction != null) {
                 outageAction.run();
                 throw new ConfigException("No resolvable bootstrap urls given in bootstrap.servers");
@@ -380,6 +382,14 @@ class PublishTimeoutTest extends SingleNodeFixture {
             createTable(name, 1);
             broker.createTopic(name, 1);
         }
+        try (CommandProcess _ = startCommand(createPublishCommand("aborted"));
+                Admin admin = broker.createAdmin()) {
+            while (admin.listTransactions().all().get().stream()
+                    .noneMatch(listing -> listing.transactionalId().equals("aborted"))) {
+                Thread.sleep(100);
+            }
+            waitForState("aborted", TransactionState.COMPLETE_COMMIT);
+        }
         try (KafkaProducer<String, String> producer = broker.createProducer(Map.of("transactional.id", "aborted"))) {
             producer.initTransactions();
             producer.beginTransaction();
@@ -425,7 +435,9 @@ class PublishTimeoutTest extends SingleNodeFixture {
             blocker.beginTransaction();
             blocker.send(new ProducerRecord<>("blocked", "open record")).get();
             runCommand("ingest", "blocked", writeFile("1,1,10"), "--close").assertSuccess();
-            runCommand(createPublishCommand("blocked")).assertSuccess();
+            runCommand(Stream.concat(Stream.of(createPublishCommand("blocked")), Stream.of("--from=beginning"))
+                            .toArray())
+                    .assertSuccess();
             waitForState("blocked", TransactionState.COMPLETE_COMMIT);
             truncateLogs(Map.of("restarted", ALL_BUT_LAST_BATCH, "blocked.australis-state", ALL_BUT_LAST_BATCH));
 

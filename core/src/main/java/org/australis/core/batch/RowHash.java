@@ -21,6 +21,11 @@ public final class RowHash {
         return hashes;
     }
 
+    /** Returns the partition of a row whose keys have {@code keyHash}. */
+    public static int findPartition(long keyHash, int partitionCount) {
+        return Math.floorMod(keyHash, partitionCount);
+    }
+
     /** Splits a batch into {@code partitionCount} batches by the hash of the key columns. */
     public static List<Batch> partition(Batch batch, List<Integer> keyColumns, int partitionCount) {
         if (partitionCount == 1 || batch.isEmpty()) {
@@ -29,7 +34,7 @@ public final class RowHash {
         long[] hashes = hashKeys(batch, keyColumns);
         int[] counts = new int[partitionCount];
         for (int row = 0; row < hashes.length; row++) {
-            hashes[row] = Math.floorMod(hashes[row], partitionCount);
+            hashes[row] = findPartition(hashes[row], partitionCount);
             counts[(int) hashes[row]]++;
         }
         int[][] rows = IntStream.of(counts).mapToObj(int[]::new).toArray(int[][]::new);
@@ -50,6 +55,26 @@ public final class RowHash {
             digest += hash;
         }
         return digest;
+    }
+
+    /** Like {@link #computeDigest(Batch)}. In the last {@code addedColumnCount} columns, a NULL equals an absent column. */
+    public static long computeDigest(Batch batch, int addedColumnCount) {
+        if (addedColumnCount == 0 || batch.isEmpty()) {
+            return computeDigest(batch);
+        }
+        int initialColumnCount = batch.columns().length - addedColumnCount;
+        long[] hashes = hashRows(
+                new Batch(batch.rowCount(), batch.times(), Arrays.copyOf(batch.columns(), initialColumnCount)));
+        long[] valueHashes = new long[hashes.length];
+        for (int column = initialColumnCount; column < batch.columns().length; column++) {
+            Column values = batch.getColumn(column);
+            Arrays.fill(valueHashes, column);
+            mixColumn(valueHashes, values, -0.0);
+            for (int row = 0; row < hashes.length; row++) {
+                hashes[row] = values.isNull(row) ? hashes[row] : mix(hashes[row] + valueHashes[row]);
+            }
+        }
+        return Arrays.stream(hashes).sum();
     }
 
     /** Hashes the result time and all columns of each row. */

@@ -14,6 +14,7 @@ import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.QueryOwner;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
@@ -28,6 +29,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.step.CostMeter;
 import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.QueryLoad;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
@@ -55,6 +57,7 @@ public final class DeployedQuery {
 
     private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
     private final Map<Integer, Selection> selections = new HashMap<>();
+    private final QueryLoad load;
     private QueryEntry entry;
     private QueryFailures failures;
 
@@ -72,7 +75,13 @@ public final class DeployedQuery {
         this.capacities = capacities;
         this.catalog = catalog;
         this.entry = entry;
+        QueryOwner owner = entry.settings().owner();
+        load = new QueryLoad(entry.maxDelayNanos(), owner == null ? Double.POSITIVE_INFINITY : owner.maxCores());
         failures = new QueryFailures(entry, List.of());
+    }
+
+    public QueryLoad getLoad() {
+        return load;
     }
 
     public Catalog getCatalog() {
@@ -332,13 +341,18 @@ public final class DeployedQuery {
                 capacities.stepRowCount(),
                 getStep(step).outputKeys(),
                 countOutputs(step),
-                new CostMeter());
+                new CostMeter(load));
+    }
+
+    private long computeQuotaBytes() {
+        QueryOwner owner = entry.settings().owner();
+        return Math.min(capacities.getFragmentQuotaBytes(), owner == null ? Long.MAX_VALUE : owner.maxMemoryBytes());
     }
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {
         try {
-            PipelineOptions options = new PipelineOptions(
-                    entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes(), isStateScarce);
+            PipelineOptions options =
+                    new PipelineOptions(entry.start(), loadReferenceTables(), computeQuotaBytes(), isStateScarce);
             return step.scan()
                     ? PipelineCompiler.compileScan(entry.plan(), step.index(), options)
                     : PipelineCompiler.compile(getStep(step).root(), options);

@@ -14,8 +14,10 @@ import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.LoopBudget;
+import org.australis.dataflow.step.QueryLoad;
 import org.australis.dataflow.step.StepCostEstimator;
 import org.australis.dataflow.step.StepResources;
+import org.australis.dataflow.step.WaitReason;
 import org.australis.dataflow.step.WorkerSlots;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,9 @@ final class StepExecutor {
     /** The owner of the lanes. All calls are on the event loop. */
     interface Listener {
         StepPriority findPriority(Lane lane);
+
+        /** A runnable step waits for {@code reason} from now on. */
+        void onWait(Lane lane, WaitReason reason);
 
         /** Precedes each chunk. */
         void prepareChunk(LaneStep step);
@@ -45,9 +50,11 @@ final class StepExecutor {
     private static final class Request {
         final LaneStep step;
         final StepPriority priority;
+        long requestNanos;
         long waitingBytes;
 
-        Request(LaneStep step, StepPriority priority) {
+        Request(LaneStep step, StepPriority priority, long requestNanos) {
+            this.requestNanos = requestNanos;
             this.step = step;
             this.priority = priority;
         }
@@ -105,7 +112,7 @@ final class StepExecutor {
         if (previous != null && !previous.priority.isBacklog()) {
             return;
         }
-        Request request = new Request(step, listener.findPriority(step.getLane()));
+        Request request = new Request(step, findPriority(step), clock.monotonicNanos());
         if (previous == null || !request.priority.isBacklog()) {
             putRequest(request);
             requestTurn(request);
@@ -117,10 +124,25 @@ final class StepExecutor {
         workerRuns.values().forEach(run -> run.operators().cancel());
     }
 
+    private StepPriority findPriority(LaneStep step) {
+        StepPriority priority = listener.findPriority(step.getLane());
+        return priority.isBacklog()
+                ? priority
+                : new StepPriority(false, resources.shares().computeOrder(getQueryLoad(step), priority.order()));
+    }
+
+    private static QueryLoad getQueryLoad(LaneStep step) {
+        return step.getState().getProgram().getStage().costMeter().getQueryLoad();
+    }
+
     private void putRequest(Request request) {
         LaneStep step = request.step;
         removeRequest(step);
         requests.put(step, request);
+        // A step that was refused for its memory is submitted again at each update.
+        if (step.getLane().getWaits().getReason() != WaitReason.MEMORY) {
+            listener.onWait(step.getLane(), WaitReason.CPU);
+        }
         request.waitingBytes = step.isStarted() ? step.getState().getOperators().estimateInputBytes() : 0;
         getSlots(request).addWaitingBytes(request.waitingBytes);
     }
@@ -138,7 +160,15 @@ final class StepExecutor {
 
     private void requestTurn(Request request) {
         long order = request.priority.order();
-        if (request.priority.isBacklog()) {
+        long throttleNanos = getQueryLoad(request.step).computeThrottleNanos(clock.monotonicNanos());
+        if (throttleNanos > 0) {
+            scheduler.schedule(throttleNanos, () -> {
+                if (checkRequest(request, null)) {
+                    request.requestNanos = clock.monotonicNanos();
+                    requestTurn(request);
+                }
+            });
+        } else if (request.priority.isBacklog()) {
             resources
                     .backgroundSlots()
                     .acquire(
@@ -159,13 +189,21 @@ final class StepExecutor {
             // The head submits the step again at its next update.
             releaseSlot(backlogSlot);
             removeRequest(step);
+            listener.onWait(step.getLane(), WaitReason.MEMORY);
             return;
         }
         listener.prepareChunk(step);
         long estimatedNanos =
                 getCost(request).estimateTypicalNanos(step.getRowCount(), step.getPosition(), step.getEnd());
         if (backlogSlot == null && !step.isStarted() && resources.liveSlots().isMemoryScarce()) {
+            listener.onWait(step.getLane(), WaitReason.MEMORY);
             requestWorker(request, false);
+        } else if (backlogSlot == null && resources.shares().checkAboveShare(getQueryLoad(step), estimatedNanos)) {
+            resources.deprioritizedSlots().acquire(request.priority.order(), false, slot -> {
+                if (checkRequest(request, slot)) {
+                    runOnWorker(request, slot::runOnWorker, false);
+                }
+            });
         } else if (loopBudget.canRunStep(
                 getCost(request).estimateNanos(step.getRowCount(), step.getPosition(), step.getEnd()))) {
             releaseSlot(backlogSlot);
@@ -250,6 +288,7 @@ final class StepExecutor {
 
     private Supplier<Result> beginChunk(Request request, boolean allowsLargeOutput) {
         removeRequest(request.step);
+        listener.onWait(request.step.getLane(), WaitReason.NONE);
         Supplier<Optional<LaneStep.Chunk>> computation = request.step.beginChunk(allowsLargeOutput);
         return () -> {
             long startNanos = clock.monotonicNanos();
@@ -268,12 +307,15 @@ final class StepExecutor {
             getCost(request).recordStep(rowCount, result.durationNanos());
             step.getState().getProgram().getStage().costMeter().recordChunk(rowCount, result.durationNanos());
 
+            getQueryLoad(step).chargeStep(result.durationNanos(), clock.monotonicNanos());
             LaneStep.Chunk chunk = result.chunk().orElseThrow();
             long previousStateBytes = step.getState().getStateBytes();
             step.endChunk(chunk.boundary());
             resources.memory().recordGrowth(step.getState().getStateBytes() - previousStateBytes);
             if (request.priority.isBacklog()) {
                 admission.recordProgress(step.getState());
+            } else {
+                resources.shares().recordStep(getQueryLoad(step), request.requestNanos, result.durationNanos());
             }
             listener.onChunk(step, chunk);
         }

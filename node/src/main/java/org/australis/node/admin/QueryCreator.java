@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.QueryOwner;
 import org.australis.catalog.metadata.QuerySettings;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.VersionSpan;
@@ -50,7 +51,10 @@ final class QueryCreator {
                                             + "' is still kept; run DROP QUERY " + name + " PURGE first"
                                     : "a query named '" + name + "' already exists");
         }
-        PurgeConfirmer.requireConfirmedPurge(draft.getSnapshot(), statement);
+        statement.position().locateErrors(() -> {
+            ChangeConfirmer.requireConfirmedRelease(draft.getSnapshot(), QueryEntry.KIND, name);
+            return name;
+        });
         if (statement.options().boundary().isPresent()) {
             throw statement
                     .position()
@@ -58,7 +62,7 @@ final class QueryCreator {
                             Code.CONFLICT,
                             "option boundary is given, but there is no query to replace under the name '" + name + "'");
         }
-        QueryEntry query = planQuery(statement, statement.options().start(), inputTimes);
+        QueryEntry query = planQuery(statement, statement.options().start(), inputTimes, null);
         statement.position().locateErrors(() -> {
             draft.putEntry(QueryEntry.KIND, name, query);
             draft.markPlanCurrent(query);
@@ -70,13 +74,14 @@ final class QueryCreator {
             }
             return query;
         });
-        return "created query " + name + " with start " + Timestamps.format(query.start());
+        return (query.plan().upsertLog() == null ? "created query " : "created materialized view ") + name
+                + " with start " + Timestamps.format(query.start());
     }
 
     /** Plans the successor of {@code oldVersion}. Its start is the earliest that the trim limits allow, and its span has the option start and the range of allowed boundaries. */
     QueryEntry planReplacement(Statement.CreateQuery statement, QueryEntry oldVersion) {
         StartOption start = statement.options().start();
-        QueryEntry query = planQuery(statement, new StartOption.Earliest(), new InputTimes());
+        QueryEntry query = planQuery(statement, new StartOption.Earliest(), new InputTimes(), oldVersion);
         return statement.position().locateErrors(() -> {
             VersionPlanner.requireCompatibleResult(oldVersion, query);
             if (!QueryIdentityEntry.resolveIdentity(draft.getSnapshot(), oldVersion)
@@ -94,11 +99,18 @@ final class QueryCreator {
         });
     }
 
-    private QueryEntry planQuery(Statement.CreateQuery statement, StartOption startOption, InputTimes inputTimes) {
+    private QueryEntry planQuery(
+            Statement.CreateQuery statement,
+            StartOption startOption,
+            InputTimes inputTimes,
+            @Nullable QueryEntry oldVersion) {
         QueryOptions options = statement.options();
         QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
-        List<Integer> keyColumns = options.resolveKeyColumns(plan.schema());
+        List<Integer> keyColumns = oldVersion == null
+                ? options.resolveKeyColumns(plan)
+                : VersionPlanner.resolveKeyColumns(oldVersion, options, plan.schema());
         return statement.position().locateErrors(() -> {
+            QueryOwner owner = OwnedQueries.admitVersion(draft, statement.name(), plan);
             requireLoadedReferenceTables(plan);
             ReferenceMemory.checkQuery(plan, draft.getSnapshot());
             long start = inputTimes.resolveStart(startOption, plan, draft);
@@ -111,7 +123,7 @@ final class QueryCreator {
                     plan,
                     keyColumns,
                     start,
-                    createSettings(options),
+                    createSettings(options).withOwner(owner),
                     assignment.scans(),
                     assignment.stages());
         });
@@ -119,7 +131,7 @@ final class QueryCreator {
 
     static QuerySettings createSettings(QueryOptions options) {
         return new QuerySettings(
-                options.maxDelayNanos(), options.retentionNanos(), options.fallback(), options.declaredOptions());
+                options.maxDelayNanos(), options.retentionNanos(), options.fallback(), options.declaredOptions(), null);
     }
 
     /** Describes the query as it would be created now. */

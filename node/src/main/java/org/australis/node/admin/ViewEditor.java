@@ -59,7 +59,7 @@ record ViewEditor(CatalogDraft draft) {
         }
     }
 
-    /** Returns the latest versions of the running queries that read one of {@code viewNames}, also through another view. */
+    /** Returns the latest versions of the running queries that read one of {@code viewNames}, also through another view. A query with an owner is no reader, since it keeps the definitions that it was planned with. */
     List<Reader> listReaders(Collection<String> viewNames) {
         CatalogSnapshot snapshot = draft.getSnapshot();
         List<String> dependentNames = snapshot.list(ViewEntry.KIND).stream()
@@ -73,6 +73,7 @@ record ViewEditor(CatalogDraft draft) {
             // The search of the text only saves the planner's time.
             if (!query.dropped()
                     && !query.isRepair()
+                    && query.settings().owner() == null
                     && query.span().to() == Timestamps.END
                     && dependentNames.stream().anyMatch(text::contains)) {
                 Set<String> readNames = new TreeSet<>(listDependencies(query));
@@ -86,9 +87,9 @@ record ViewEditor(CatalogDraft draft) {
     }
 
     /** Returns none if the SQL is no longer valid, as after an earlier release has dropped one of its views. */
-    private List<String> listDependencies(QueryEntry query) {
+    List<String> listDependencies(QueryEntry query) {
         try {
-            return QueryPlanner.validateView(SqlText.of(query.sql()), draft).dependencies();
+            return QueryPlanner.listDependencies(SqlText.of(query.sql()), draft);
         } catch (AustralisException _) {
             return List.of();
         }
