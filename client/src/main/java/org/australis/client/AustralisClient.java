@@ -23,6 +23,7 @@ import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.NodeMethods;
 import org.australis.protocol.security.BearerToken;
 import org.australis.protocol.security.Principal;
+import org.australis.protocol.security.QueryGrant;
 import org.australis.protocol.security.Role;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.ProcessEnvironment;
@@ -31,6 +32,7 @@ import org.australis.transport.Endpoint;
 import org.australis.transport.Endpoints;
 import org.australis.transport.SubscriberMemory;
 import org.australis.transport.session.Session;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread-safe connection to a cluster. All its sources and subscriptions share one event loop. Methods block until
@@ -129,6 +131,11 @@ public final class AustralisClient implements AutoCloseable {
         return loop.call(admin::listNodes).nodes();
     }
 
+    /** Starts further moves towards the placement that new queries would get. Returns the queries for which it must be repeated. */
+    public List<String> regroupQueries() {
+        return loop.call(admin::regroupQueries).pendingQueries();
+    }
+
     /** Drains, reactivates or removes a node. The replicas of a draining node move in the background. */
     public void setNodeState(String node, NodeMethods.NodeState state) {
         loop.call(() -> admin.setNodeState(node, state));
@@ -181,8 +188,17 @@ public final class AustralisClient implements AutoCloseable {
      * @param sites the sites of an ingest token, or empty for all
      */
     public String createToken(String name, Role role, List<String> sites) {
+        return createToken(name, role, sites, null);
+    }
+
+    /** As {@link #createToken(String, Role, List)}, with the role {@link Role#QUERY}. */
+    public String createQueryToken(String name, QueryGrant grant) {
+        return createToken(name, Role.QUERY, List.of(), grant);
+    }
+
+    private String createToken(String name, Role role, List<String> sites, @Nullable QueryGrant grant) {
         String secret = SecretFiles.generateSecret();
-        Principal token = new Principal(name, role, sites, BearerToken.hashSecret(secret));
+        Principal token = new Principal(name, role, sites, BearerToken.hashSecret(secret), grant);
         return BearerToken.formatText(loop.call(() -> admin.createToken(token)), secret);
     }
 
@@ -212,7 +228,8 @@ public final class AustralisClient implements AutoCloseable {
 
     /** Opens a source. Throws CONFLICT if another source has the spool directory of {@code options} open. */
     public Source openSource(String table, SourceOptions options) {
-        return openSource(describeTable(table).definition(), options);
+        return openSource(
+                loop.call(() -> admin.describeStreams(table, List.of())).definition(), options);
     }
 
     /** Like {@link #openSource(String, SourceOptions)}, but needs no reachable node. */

@@ -15,6 +15,7 @@ import org.australis.engine.aggregate.GroupAggregateOperator;
 import org.australis.engine.aggregate.GroupCondition;
 import org.australis.engine.aggregate.OrderedOverOperator;
 import org.australis.engine.aggregate.OverOperator;
+import org.australis.engine.aggregate.RunningAggregateOperator;
 import org.australis.engine.aggregate.SessionAggregateOperator;
 import org.australis.engine.aggregate.SharedAggregation;
 import org.australis.engine.aggregate.WindowAggregateOperator;
@@ -24,10 +25,12 @@ import org.australis.engine.join.ReferenceJoinOperator;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.rank.RunningTopNOperator;
 import org.australis.engine.rank.TopNOperator;
 import org.australis.engine.rank.TopNPruner;
 import org.australis.engine.session.SessionOperator;
 import org.australis.engine.stateless.CalcOperator;
+import org.australis.engine.stateless.StartFilterOperator;
 import org.australis.engine.stateless.UnionOperator;
 import org.australis.engine.stateless.WindowAssignOperator;
 import org.australis.engine.throttle.ThrottleOperator;
@@ -155,6 +158,12 @@ public final class PipelineCompiler {
                 () -> new GroupAggregateOperator(aggregate, options.memoryQuotaBytes());
             case PlanNode.TopN topN -> () -> new TopNOperator(topN);
             case PlanNode.Over over -> () -> new OverOperator(over, options.storeFiles());
+            case PlanNode.RunningOver over -> RunningAggregateOperator.compile(over, queryStart, options.storeFiles());
+            case PlanNode.RunningAggregate aggregate ->
+                RunningAggregateOperator.compile(aggregate, queryStart, options.storeFiles());
+            case PlanNode.RunningTopN topN -> () -> new RunningTopNOperator(topN, queryStart, options.storeFiles());
+            case PlanNode.UpdateIndex index -> () -> new UpdateIndexOperator(index, options.storeFiles());
+            case PlanNode.StartFilter _ -> () -> new StartFilterOperator(queryStart);
             case PlanNode.IntervalJoin join ->
                 join.limit() == null ? IntervalJoinOperator.compile(join) : LookupJoinOperator.compile(join);
             case PlanNode.TemporalJoin join -> LookupJoinOperator.compile(join);

@@ -28,7 +28,7 @@ class QueryEntryMigrationTest {
             PlacementFixture.createPlan(1, 1, null),
             List.of(),
             0,
-            new QuerySettings(SECOND, END, FallbackMode.SPLIT, null),
+            new QuerySettings(SECOND, END, FallbackMode.SPLIT, null, null),
             List.of(),
             List.of());
 

@@ -77,7 +77,12 @@ public final class AdminClient {
     }
 
     public CompletableFuture<TableDescription> describeTable(String table) {
-        return callIdempotent(AdminMethods.DESCRIBE_TABLE, new NameRequest(table));
+        return callIdempotent(AdminMethods.DESCRIBE_TABLE, new AdminMethods.TableRequest(table, null));
+    }
+
+    /** Like {@link #describeTable}, but the description of a large table has only those of its streams that are named. */
+    public CompletableFuture<TableDescription> describeStreams(String table, List<String> streams) {
+        return callIdempotent(AdminMethods.DESCRIBE_TABLE, new AdminMethods.TableRequest(table, streams));
     }
 
     public CompletableFuture<QueryDescription> describeQuery(String query) {
@@ -115,6 +120,10 @@ public final class AdminClient {
 
     public CompletableFuture<NodeMethods.StopCheck> checkStop(List<String> nodes) {
         return callIdempotent(NodeMethods.CHECK_STOP, new NodeMethods.StopRequest(nodes));
+    }
+
+    public CompletableFuture<NodeMethods.RegroupResponse> regroupQueries() {
+        return callIdempotent(NodeMethods.REGROUP_QUERIES, new AdminMethods.Ping());
     }
 
     public CompletableFuture<NodeMethods.NodeList> listNodes() {

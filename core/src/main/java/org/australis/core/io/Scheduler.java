@@ -59,6 +59,11 @@ public interface Scheduler {
      */
     <T> CompletableFuture<T> offload(Supplier<T> work);
 
+    /** Like {@link #offload}, for live input that other nodes wait for: {@code work} starts at once. The caller limits how many run. */
+    default <T> CompletableFuture<T> offloadUrgently(Supplier<T> work) {
+        return offload(work);
+    }
+
     /** Returns how many workers can compute at the same time. */
     default int getCoreCount() {
         return 1;
@@ -68,6 +73,9 @@ public interface Scheduler {
     default long getCompilationNanos() {
         return NO_COMPILER;
     }
+
+    /** From now on, the optimizing JIT compiler gets only the processing time that other threads leave. */
+    default void lowerCompilerPriority() {}
 
     /** Returns whether a computation is short enough to run on the loop, instead of through {@link #runOnWorker}. */
     boolean canRunOnLoop(long estimatedNanos);

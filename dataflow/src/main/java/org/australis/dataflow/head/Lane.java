@@ -2,6 +2,7 @@ package org.australis.dataflow.head;
 
 import java.util.function.UnaryOperator;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.step.WaitTimer;
 import org.australis.ingest.log.StreamSet;
 
 /** An append-only sequence of steps: its position, and exactly which input it has lacked. It holds no operator state. */
@@ -26,6 +27,7 @@ final class Lane {
     private final int number;
     private final long lookback;
     private final StreamSpans absences;
+    private final WaitTimer waits = new WaitTimer();
 
     /** What the unfinished step lacks. */
     private StreamSpans stepAbsences = new StreamSpans();
@@ -69,6 +71,10 @@ final class Lane {
     /** It is unique in a {@link LaneSet}, and ascends with each fork. */
     int getNumber() {
         return number;
+    }
+
+    WaitTimer getWaits() {
+        return waits;
     }
 
     State getState() {

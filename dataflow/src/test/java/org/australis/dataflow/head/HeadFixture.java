@@ -41,6 +41,7 @@ import org.australis.dataflow.stage.RestoredState;
 import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.StepResources;
+import org.australis.dataflow.step.WaitReason;
 import org.australis.dataflow.step.WorkMeter;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.PlanNode;
@@ -245,6 +246,13 @@ public final class HeadFixture implements StageOutput {
 
     int countLanes() {
         return driver.getStates().getLanes().getLanes().size();
+    }
+
+    long getWaitNanos(boolean isStable, WaitReason reason) {
+        return resources.meter().listWaitTotals().stream()
+                .filter(total -> total.isStable() == isStable && total.reason() == reason)
+                .mapToLong(WorkMeter.WaitTotal::durationNanos)
+                .sum();
     }
 
     long countProcessedRows() {

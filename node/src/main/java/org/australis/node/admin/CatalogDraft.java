@@ -13,14 +13,17 @@ import org.australis.catalog.metadata.PlanCheckEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReleasedNameEntry;
+import org.australis.catalog.metadata.RoutineEntry;
 import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.VersionState;
 import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.security.Principal;
 import org.australis.sql.QueryPlanner;
 import org.australis.sql.catalog.SqlCatalog;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,7 @@ final class CatalogDraft implements SqlCatalog {
     private final Map<String, Integer> columnCountsByTable = new HashMap<>();
     private CatalogState state;
     private long lastQueryId;
+    private @Nullable Principal author;
 
     /** Creates a draft that will not be submitted. */
     CatalogDraft(CatalogState baseState) {
@@ -51,6 +55,16 @@ final class CatalogDraft implements SqlCatalog {
 
     CatalogState getSnapshot() {
         return state;
+    }
+
+    /** Returns the token whose statements the draft applies, or null if it has none. */
+    @Nullable
+    Principal findAuthor() {
+        return author;
+    }
+
+    void setAuthor(Principal author) {
+        this.author = author;
     }
 
     /** Returns a draft with the present content of this one, whose changes are discarded. */
@@ -181,6 +195,11 @@ final class CatalogDraft implements SqlCatalog {
     public @Nullable String findViewText(String name) {
         ViewEntry view = state.find(ViewEntry.KIND, name);
         return view == null ? null : view.sql();
+    }
+
+    @Override
+    public @Nullable RoutineDefinition findRoutine(String name) {
+        return RoutineEntry.findDefinition(state, name);
     }
 
     private void applyChange(CatalogKind<?> kind, String name, Transaction change) {

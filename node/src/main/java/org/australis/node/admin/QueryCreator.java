@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.QueryOwner;
 import org.australis.catalog.metadata.QuerySettings;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.VersionSpan;
@@ -73,7 +74,8 @@ final class QueryCreator {
             }
             return query;
         });
-        return "created query " + name + " with start " + Timestamps.format(query.start());
+        return (query.plan().upsertLog() == null ? "created query " : "created materialized view ") + name
+                + " with start " + Timestamps.format(query.start());
     }
 
     /** Plans the successor of {@code oldVersion}. Its start is the earliest that the trim limits allow, and its span has the option start and the range of allowed boundaries. */
@@ -105,9 +107,10 @@ final class QueryCreator {
         QueryOptions options = statement.options();
         QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
         List<Integer> keyColumns = oldVersion == null
-                ? options.resolveKeyColumns(plan.schema())
+                ? options.resolveKeyColumns(plan)
                 : VersionPlanner.resolveKeyColumns(oldVersion, options, plan.schema());
         return statement.position().locateErrors(() -> {
+            QueryOwner owner = OwnedQueries.admitVersion(draft, statement.name(), plan);
             requireLoadedReferenceTables(plan);
             ReferenceMemory.checkQuery(plan, draft.getSnapshot());
             long start = inputTimes.resolveStart(startOption, plan, draft);
@@ -120,7 +123,7 @@ final class QueryCreator {
                     plan,
                     keyColumns,
                     start,
-                    createSettings(options),
+                    createSettings(options).withOwner(owner),
                     assignment.scans(),
                     assignment.stages());
         });
@@ -128,7 +131,7 @@ final class QueryCreator {
 
     static QuerySettings createSettings(QueryOptions options) {
         return new QuerySettings(
-                options.maxDelayNanos(), options.retentionNanos(), options.fallback(), options.declaredOptions());
+                options.maxDelayNanos(), options.retentionNanos(), options.fallback(), options.declaredOptions(), null);
     }
 
     /** Describes the query as it would be created now. */

@@ -125,11 +125,13 @@ public sealed interface MemberMessage {
         }
 
         static Details read(WireReader reader) {
-            return new Details(
+            Details details = new Details(
                     reader.readString(),
                     BitSet.valueOf(reader.readBytes()),
                     reader.readBoolean() ? Hole.read(reader) : null,
                     reader.readBoolean());
+            // A source keeps each receipt until its commit.
+            return details.equals(NONE) ? NONE : details;
         }
 
         void write(WireWriter writer) {

@@ -7,6 +7,7 @@ import org.australis.core.time.Timestamps;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RandomSimulationTest {
     static LongStream listSeeds() {
@@ -17,6 +18,17 @@ class RandomSimulationTest {
     @MethodSource("listSeeds")
     void invariantsHoldUnderRandomFaults(long seed) {
         assertThat(new RandomSimulation(seed, FaultKind.BASIC, false)
+                        .run()
+                        .audit()
+                        .getStableFrontier())
+                .isEqualTo(Timestamps.END);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void invariantsHoldForMaterializedViews(long seed) {
+        assertThat(new RandomSimulation(seed, FaultKind.BASIC, false)
+                        .enableViews()
                         .run()
                         .audit()
                         .getStableFrontier())
