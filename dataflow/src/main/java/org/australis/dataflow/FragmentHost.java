@@ -100,7 +100,8 @@ public final class FragmentHost {
                 consumerCheckpoints,
                 readerLeases,
                 resources.largeOutputSlots(),
-                new StateCopyQueue(endpoint.environment()));
+                new StateCopyQueue(endpoint.environment()),
+                fileTransfer);
         inputServer = new InputServer(endpoint, partitions, this::listTableStreams, this::recordInputCheckpoint);
         input = new InputService(endpoint, catalog);
         replay = new ReplayService(endpoint, input.getCommittedInput(), resources.meter(), queries);
@@ -118,6 +119,7 @@ public final class FragmentHost {
                                 this,
                                 scheduler,
                                 replicaServices.stateCopies(),
+                                fileTransfer,
                                 endpoint.capacities().blockBytes()));
         fileTransfer.start();
         inputServer.start();

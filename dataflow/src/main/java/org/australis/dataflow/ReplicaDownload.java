@@ -3,7 +3,10 @@ package org.australis.dataflow;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import org.australis.core.io.Futures;
 import org.australis.core.io.Storage;
+import org.australis.core.storage.FileId;
+import org.australis.core.storage.ImmutableFile;
 import org.australis.core.wire.WireReader;
 import org.australis.dataflow.exchange.TransferTimeout;
 import org.australis.dataflow.feed.Feed;
@@ -39,6 +42,8 @@ final class ReplicaDownload implements SessionHandler {
     private final TransferTimeout timeout;
     private final Storage storage;
     private final StateCopyQueue stateCopies;
+    private final StateFileFetcher fileFetcher;
+    private List<FileId> fileIds = List.of();
     private State state = State.RUNNING;
     private @Nullable DownloadBuffer buffer;
     /** The peer's checkpoint without its state, once all of it has arrived. */
@@ -49,12 +54,14 @@ final class ReplicaDownload implements SessionHandler {
     ReplicaDownload(
             Endpoint endpoint,
             StateCopyQueue stateCopies,
+            StateFileFetcher fileFetcher,
             StageReplica replica,
             String peerName,
             ReplicaUpload.Request request,
             TransferTimeout timeout) {
         storage = endpoint.storage();
         this.stateCopies = stateCopies;
+        this.fileFetcher = fileFetcher;
         this.timeout = timeout;
         timeout.recordActivity();
         this.replica = replica;
@@ -91,6 +98,7 @@ final class ReplicaDownload implements SessionHandler {
                 acceptOutput(checkpoint, FeedMessage.read(message));
             } else {
                 acceptCheckpointPart(message.readVarInt(), message.readBytes());
+                fileIds = message.remaining() > 0 ? message.readList(FileId::read) : List.of();
             }
         } catch (UncheckedIOException exception) {
             replica.onFailure(exception);
@@ -132,15 +140,28 @@ final class ReplicaDownload implements SessionHandler {
         } else if (outputs.get(outputIndex).getStableFrontier() < copy.cursor()) {
             abort();
         } else if (++outputIndex == outputs.size()) {
-            session.close();
-            DownloadBuffer source = Objects.requireNonNull(buffer);
-            source.awaitMemory(() -> adoptState(source));
+            Futures.addCallbacks(fileFetcher.fetchFiles(fileIds, session.getPeerName()), this::acceptFiles, error -> {
+                if (state == State.RUNNING) {
+                    LOG.warn(
+                            "Cannot copy the files of {} from {}: {}",
+                            request.fragment(),
+                            session.getPeerName(),
+                            error.getMessage());
+                    abort();
+                }
+            });
         }
     }
 
-    private void adoptState(DownloadBuffer source) {
+    private void acceptFiles(List<ImmutableFile> files) {
+        session.close();
+        DownloadBuffer source = Objects.requireNonNull(buffer);
+        source.awaitMemory(() -> adoptState(source, files));
+    }
+
+    private void adoptState(DownloadBuffer source, List<ImmutableFile> files) {
         try {
-            Checkpoint copy = source.readCheckpoint();
+            Checkpoint copy = source.readCheckpoint().withFiles(files);
             finish(State.DONE);
             replica.adoptState(copy);
         } catch (UncheckedIOException exception) {
@@ -155,6 +176,10 @@ final class ReplicaDownload implements SessionHandler {
     private void finish(State finalState) {
         session.close();
         state = finalState;
+        fileFetcher.cancelFetch();
+        if (finalState == State.DONE) {
+            fileFetcher.releaseFiles();
+        }
         if (buffer != null) {
             buffer.close();
             buffer = null;

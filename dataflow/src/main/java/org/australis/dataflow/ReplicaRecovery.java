@@ -18,6 +18,7 @@ final class ReplicaRecovery {
 
     private final Endpoint endpoint;
     private final StateCopyQueue stateCopies;
+    private final StateFileFetcher fileFetcher;
     private final DeployedQuery query;
     private final FragmentId id;
     private final TransferTimeout timeout;
@@ -33,9 +34,15 @@ final class ReplicaRecovery {
     private @Nullable ReplicaDownload download;
 
     ReplicaRecovery(
-            Endpoint endpoint, StateCopyQueue stateCopies, DeployedQuery query, FragmentId id, boolean hasCheckpoint) {
+            Endpoint endpoint,
+            StateCopyQueue stateCopies,
+            StateFileFetcher fileFetcher,
+            DeployedQuery query,
+            FragmentId id,
+            boolean hasCheckpoint) {
         this.endpoint = endpoint;
         this.stateCopies = stateCopies;
+        this.fileFetcher = fileFetcher;
         this.query = query;
         this.id = id;
         timeout = new TransferTimeout(endpoint);
@@ -75,6 +82,7 @@ final class ReplicaRecovery {
                 download = new ReplicaDownload(
                         endpoint,
                         stateCopies,
+                        fileFetcher,
                         replica,
                         downloadPeer,
                         new ReplicaUpload.Request(id, cursor, redoPeer == null, outputEnds),

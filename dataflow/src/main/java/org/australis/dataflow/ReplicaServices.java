@@ -2,6 +2,7 @@ package org.australis.dataflow;
 
 import org.australis.dataflow.step.WorkerSlots;
 import org.australis.transport.Endpoint;
+import org.australis.transport.file.FileTransfer;
 
 /** What the stage replicas of one node share. */
 record ReplicaServices(
@@ -12,4 +13,5 @@ record ReplicaServices(
         ConsumerCheckpoints consumerCheckpoints,
         ReaderLeases readerLeases,
         WorkerSlots largeStepSlots,
-        StateCopyQueue stateCopies) {}
+        StateCopyQueue stateCopies,
+        FileTransfer fileTransfer) {}

@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The durable state of a stage replica: its output logs and a checkpoint that they reach. A replica that stops without a usable
+ * The durable state of a stage replica: its output logs, a checkpoint that they reach, and the files that it lists. A replica that stops without a usable
  * state also saves the end of its output, as a checkpoint without state in a file of its own.
  */
 final class ReplicaStore {
@@ -40,6 +40,7 @@ final class ReplicaStore {
     private final SnapshotFile checkpointFile;
     private final SnapshotFile outputEndFile;
     private final Storage storage;
+    private final ReplicaFiles files;
     private final String checkpointPath;
     private final String outputEndPath;
     private long savedOutputEnd = Timestamps.BEGINNING;
@@ -48,7 +49,8 @@ final class ReplicaStore {
 
     private boolean closed;
 
-    private ReplicaStore(Storage storage, FragmentId id) {
+    private ReplicaStore(Storage storage, FragmentId id, ReplicaFiles files) {
+        this.files = files;
         this.id = id;
         this.storage = storage;
         checkpointPath = id.toDirectory() + "/checkpoint";
@@ -63,10 +65,11 @@ final class ReplicaStore {
      *
      * @param initialStarts the start of each output if there is no intact checkpoint
      */
-    static Recovered recover(Storage storage, FragmentId id, List<Long> initialStarts, Capacities capacities) {
-        ReplicaStore store = new ReplicaStore(storage, id);
-        Checkpoint checkpoint = tryReadCheckpoint(store.checkpointFile, id);
-        Checkpoint latest = tryReadCheckpoint(store.outputEndFile, id);
+    static Recovered recover(
+            Storage storage, FragmentId id, ReplicaFiles files, List<Long> initialStarts, Capacities capacities) {
+        ReplicaStore store = new ReplicaStore(storage, id, files);
+        Checkpoint checkpoint = store.tryReadCheckpoint(store.checkpointFile);
+        Checkpoint latest = store.tryReadCheckpoint(store.outputEndFile);
         if (latest != null) {
             store.savedOutputEnd = latest.cursor();
         }
@@ -132,12 +135,13 @@ final class ReplicaStore {
                 .thenRun(() -> savedOutputEnd = end);
     }
 
-    /** Makes the logs and then the checkpoint durable, and trims the logs to it. Calls must not overlap. */
+    /** Makes the files, the logs and then the checkpoint durable, and trims the first two to it. Calls must not overlap. */
     CompletableFuture<Boolean> save(Checkpoint checkpoint) {
         List<Long> retainedFrom = checkpoint.retainedFrom();
         long cursor = checkpoint.cursor();
         plannedRetainedFrom = retainedFrom.getFirst();
         return writeAfterOutputs(checkpointFile, checkpoint).thenApply(written -> {
+            files.deleteUnlistedFiles(checkpoint);
             if (savedOutputEnd != Timestamps.BEGINNING && savedOutputEnd <= cursor) {
                 storage.delete(outputEndPath);
                 savedOutputEnd = Timestamps.BEGINNING;
@@ -154,11 +158,13 @@ final class ReplicaStore {
         checkpointFile.close();
         outputEndFile.close();
         outputs.forEach(Feed::close);
+        files.close();
     }
 
     private CompletableFuture<Boolean> writeAfterOutputs(SnapshotFile file, Checkpoint checkpoint) {
         ChunkedBytes bytes = checkpoint.encode();
         return CompletableFuture.allOf(outputs.stream().map(Feed::sync).toArray(CompletableFuture[]::new))
+                .thenCombine(files.saveFiles(checkpoint.files()), (_, _) -> true)
                 .thenCompose(_ -> {
                     CompletableFuture<Boolean> written = new CompletableFuture<>();
                     if (!closed) {
@@ -168,13 +174,17 @@ final class ReplicaStore {
                 });
     }
 
-    private static @Nullable Checkpoint readCheckpoint(SnapshotFile file) {
+    private @Nullable Checkpoint readCheckpoint(SnapshotFile file) {
         ChunkedBytes bytes = file.readChunks();
-        return bytes == null ? null : Checkpoint.read(new WireReader(bytes));
+        if (bytes == null) {
+            return null;
+        }
+        Checkpoint checkpoint = Checkpoint.read(new WireReader(bytes));
+        return checkpoint.withFiles(files.openFiles(checkpoint.fileIds()));
     }
 
-    /** Returns null if {@code file} is missing or damaged. */
-    private static @Nullable Checkpoint tryReadCheckpoint(SnapshotFile file, FragmentId id) {
+    /** Returns null if {@code file} is missing or damaged, or lists a missing file. */
+    private @Nullable Checkpoint tryReadCheckpoint(SnapshotFile file) {
         try {
             return readCheckpoint(file);
         } catch (AustralisException exception) {

@@ -3,16 +3,19 @@ package org.australis.dataflow;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.australis.core.io.Scheduler;
+import org.australis.core.storage.FileId;
+import org.australis.core.storage.ImmutableFile;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.exchange.BacklogSender;
+import org.australis.transport.file.FileTransfer;
 import org.australis.transport.session.Session;
 import org.australis.transport.session.SessionHandler;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a replica's state to a peer that is behind: a checkpoint, and then what each output log lacks, as in a fetch. */
+/** Sends a replica's state to a peer that is behind: a checkpoint, and then what each output log lacks, as in a fetch. The peer can fetch the files of that checkpoint until it closes the session. */
 final class ReplicaUpload implements SessionHandler {
     /**
      * The first and only message of the peer.
@@ -41,9 +44,18 @@ final class ReplicaUpload implements SessionHandler {
     private final Scheduler scheduler;
     private final int partBytes;
     private final StateCopyQueue.Reservation reservation;
+    private final FileTransfer fileTransfer;
+    private final FileTransfer.FileSource fileSource = this::findFile;
+    private List<ImmutableFile> files = List.of();
     private @Nullable BacklogSender sender;
 
-    ReplicaUpload(FragmentHost host, Scheduler scheduler, StateCopyQueue stateCopies, int partBytes) {
+    ReplicaUpload(
+            FragmentHost host,
+            Scheduler scheduler,
+            StateCopyQueue stateCopies,
+            FileTransfer fileTransfer,
+            int partBytes) {
+        this.fileTransfer = fileTransfer;
         reservation = stateCopies.createReservation(StateCopyQueue.Purpose.UPLOAD);
         this.partBytes = partBytes;
         this.host = host;
@@ -75,6 +87,10 @@ final class ReplicaUpload implements SessionHandler {
     }
 
     private void sendState(Session session, StageReplica replica, Request request, @Nullable Checkpoint checkpoint) {
+        if (checkpoint != null && !checkpoint.files().isEmpty()) {
+            files = checkpoint.files();
+            fileTransfer.addSource(fileSource);
+        }
         ArrayDeque<BacklogSender.Cursor> cursors = new ArrayDeque<>();
         cursors.add(openCheckpointCursor(checkpoint == null ? ChunkedBytes.EMPTY : checkpoint.encode()));
         for (int output = 0;
@@ -86,6 +102,13 @@ final class ReplicaUpload implements SessionHandler {
         }
         sender = new BacklogSender(scheduler, session, new CursorSequence(cursors));
         sender.onWritable();
+    }
+
+    private @Nullable ImmutableFile findFile(FileId id) {
+        return files.stream()
+                .filter(file -> file.getId().equals(id))
+                .findFirst()
+                .orElse(null);
     }
 
     private static final class CursorSequence implements BacklogSender.Cursor {
@@ -109,7 +132,7 @@ final class ReplicaUpload implements SessionHandler {
         }
     }
 
-    /** Each message has the checkpoint's total size and its next part. A size of 0 means that the state is not ahead. */
+    /** Each message has the checkpoint's total size and its next part, and the last one also the ids of its files. A size of 0 means that the state is not ahead. */
     private BacklogSender.Cursor openCheckpointCursor(ChunkedBytes bytes) {
         reservation.retainBytes(bytes.getSize());
         WireReader remaining = new WireReader(bytes);
@@ -118,6 +141,9 @@ final class ReplicaUpload implements SessionHandler {
             session.send(writer -> {
                 writer.writeVarLong(bytes.getSize());
                 writer.writeBytes(part);
+                if (remaining.remaining() == 0 && !files.isEmpty()) {
+                    writer.writeList(files, (output, file) -> file.getId().write(output));
+                }
             });
             if (remaining.remaining() == 0) {
                 reservation.releaseMemory();
@@ -136,6 +162,7 @@ final class ReplicaUpload implements SessionHandler {
     @Override
     public void onClose(Session session) {
         sender = null;
+        fileTransfer.removeSource(fileSource);
         reservation.releaseMemory();
     }
 }

@@ -35,6 +35,7 @@ final class StageReplica implements MemoryGuard.Replica {
     private final DeployedQuery query;
     private final FragmentId id;
     private final CostMeter costMeter;
+    private final ReplicaFiles files;
     private final ReplicaStore store;
     private final ReplicaOutput output;
     private final ReplicaLifecycle lifecycle;
@@ -48,11 +49,13 @@ final class StageReplica implements MemoryGuard.Replica {
         endpoint = services.endpoint();
         this.query = query;
         this.id = id;
-        StateLoader loader = new StateLoader(query, id);
+        files = new ReplicaFiles(endpoint.environment(), id);
+        StateLoader loader = new StateLoader(query, id, files.getStoreFiles());
         costMeter = loader.getProgram().costMeter();
         ReplicaStore.Recovered recovered = ReplicaStore.recover(
                 endpoint.storage(),
                 id,
+                files,
                 Collections.nCopies(
                         query.countOutputs(id.toStep()), loader.getProgram().start()),
                 endpoint.capacities());
@@ -77,7 +80,13 @@ final class StageReplica implements MemoryGuard.Replica {
                 checkpoints,
                 this::releaseResources);
         capturer = new StateCapturer(lifecycle, loader, output, checkpoints);
-        recovery = new ReplicaRecovery(endpoint, services.stateCopies(), query, id, checkpoint != null);
+        recovery = new ReplicaRecovery(
+                endpoint,
+                services.stateCopies(),
+                new StateFileFetcher(services.fileTransfer(), files),
+                query,
+                id,
+                checkpoint != null);
         repairer = new OutputRepairer(
                 endpoint,
                 query,
@@ -125,6 +134,9 @@ final class StageReplica implements MemoryGuard.Replica {
                     lifecycle.getStableFrontier(),
                     output.getFeeds().getFirst().getLiveFrontier());
             pollRun(run);
+        }
+        if (!isClosed()) {
+            files.poll(this::onFailure);
         }
         if (!isClosed()) {
             repairer.poll();

@@ -6,6 +6,7 @@ import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.stage.RestoredState;
 import org.australis.dataflow.step.FragmentProgram;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.store.StoreFiles;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,15 @@ import org.jspecify.annotations.Nullable;
 final class StateLoader {
     private final DeployedQuery query;
     private final QueryPlan.StageInput step;
+    private final StoreFiles files;
     private FragmentProgram program;
 
-    StateLoader(DeployedQuery query, FragmentId id) {
+    StateLoader(DeployedQuery query, FragmentId id, StoreFiles files) {
+        this.files = files;
         this.query = query;
         step = id.toStep();
-        program = query.compile(step, query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()));
+        program = query.compile(
+                step, query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()), files);
     }
 
     FragmentProgram getProgram() {
@@ -27,7 +31,7 @@ final class StateLoader {
 
     /** Must precede the load of a state that replaces one that has run, since an abandoned step may still use the old program. */
     void replaceProgram() {
-        program = query.compile(step, program.identity());
+        program = query.compile(step, program.identity(), files);
     }
 
     /** Returns the state of {@code checkpoint}, or the empty one for null. */
@@ -38,7 +42,11 @@ final class StateLoader {
         return checkpoint.isFinal()
                 ? createFinalState(checkpoint.cursor())
                 : new RestoredState(
-                        program, program.factory().restore(new WireReader(checkpoint.state())), checkpoint.cursor());
+                        program,
+                        files.restoreWithFiles(
+                                checkpoint.files(),
+                                () -> program.factory().restore(new WireReader(checkpoint.state()))),
+                        checkpoint.cursor());
     }
 
     /** As {@link #loadState}, but restores no operators, and so takes no memory. The state is unusable if the checkpoint has some. */

@@ -21,8 +21,8 @@ public final class FileFormats {
 
     public static final FileFormat INGEST_DIGESTS = new FileFormat("AIDG", 1);
 
-    /** Version 3 ends with the count of scan errors, unless that is 0. */
-    public static final FileFormat REPLICA_CHECKPOINT = new FileFormat("ACKP", 3, 2);
+    /** Version 3 ends with the count of scan errors, unless that is 0. In version 4, the ids of its files can follow. */
+    public static final FileFormat REPLICA_CHECKPOINT = new FileFormat("ACKP", 4, 2);
 
     /** A segment of version 2 can have compact columns, and one of version 3 a divided batch; so too in {@link #OVERLAY_SPILL}. */
     public static final FileFormat OUTPUT_LOG = new FileFormat("ASEG", 3, 1);

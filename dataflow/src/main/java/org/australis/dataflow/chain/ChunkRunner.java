@@ -1,6 +1,7 @@
 package org.australis.dataflow.chain;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,9 @@ final class ChunkRunner {
     private CompletableFuture<Optional<Chunk>> startComputation(
             Supplier<Optional<Chunk>> computation, int rowCount, long from, long to) {
         long startNanos = context.getNowNanos();
+        if (Objects.requireNonNull(runningPipeline).mayBlock()) {
+            return context.resources().liveSlots().runInSlot(startNanos, false, computation);
+        }
         if (context.loopBudget().canRunStep(cost.estimateNanos(rowCount, from, to))) {
             CompletableFuture<Optional<Chunk>> result = CompletableFuture.supplyAsync(computation, Runnable::run);
             context.loopBudget().recordStep(context.getNowNanos() - startNanos);

@@ -36,6 +36,7 @@ import org.australis.engine.PipelineOptions;
 import org.australis.engine.ScanSelections;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.store.StoreFiles;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
@@ -317,18 +318,18 @@ public final class DeployedQuery {
 
     /** Returns a program that shares no mutable state with any other, so that it can run on any thread. */
     public FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity) {
-        return compile(step, identity, entry.computeInputStart(step));
+        return compile(step, identity, null);
     }
 
-    /** Returns a program that reads no input before {@code inputStart}. */
-    public FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity, long inputStart) {
+    /** Returns a program that moves large keyed state to {@code files}. */
+    public FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity, @Nullable StoreFiles files) {
         return new FragmentProgram(
                 step.scan()
                         ? entry.name() + "/scan-" + (step.index() + 1) + "/" + identity.region()
                         : identity.fragment(),
-                createFactory(step),
-                () -> createFactory(step),
-                inputStart,
+                createFactory(step, files),
+                () -> createFactory(step, files),
+                entry.computeInputStart(step),
                 getStep(step).lookback(),
                 identity,
                 capacities.stepRowCount(),
@@ -337,10 +338,10 @@ public final class DeployedQuery {
                 new CostMeter());
     }
 
-    private PipelineFactory createFactory(QueryPlan.StageInput step) {
+    private PipelineFactory createFactory(QueryPlan.StageInput step, @Nullable StoreFiles files) {
         try {
             PipelineOptions options = new PipelineOptions(
-                    entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes(), isStateScarce);
+                    entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes(), isStateScarce, files);
             return step.scan()
                     ? PipelineCompiler.compileScan(entry.plan(), step.index(), options)
                     : PipelineCompiler.compile(getStep(step).root(), options);

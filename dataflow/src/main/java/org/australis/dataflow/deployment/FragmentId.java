@@ -7,7 +7,13 @@ import org.australis.engine.plan.QueryPlan;
 
 /** One partition of one stage of a query. */
 public record FragmentId(long queryId, int stage, int partition) {
+    public static final String STATE_DIRECTORY = "state";
     public static final String ROOT_DIRECTORY = "fragments";
+
+    /** Returns the directory of the immutable files that the checkpoint lists. */
+    public String toStateDirectory() {
+        return toDirectory() + "/" + STATE_DIRECTORY;
+    }
 
     public String toDirectory() {
         return ROOT_DIRECTORY + "/" + queryId + "-" + stage + "-" + partition;

@@ -165,6 +165,11 @@ final class LaneOperators {
         return byteCount;
     }
 
+    /** See {@link Pipeline#mayBlock}. A scan has no files. */
+    boolean mayBlock() {
+        return stage.mayBlock();
+    }
+
     long measureStage(ToLongFunction<Pipeline> measure) {
         return stage.measurePipeline(measure);
     }

@@ -24,6 +24,7 @@ final class LaneState implements StableState {
     private long stageCursor;
     private long openSessionStart;
     private long stateBytes;
+    private long fileBytes;
     private List<StateFootprint> footprints = List.of();
     private long reservedBytes;
     private long errorCount;
@@ -129,6 +130,7 @@ final class LaneState implements StableState {
         stageCursor = current.getStageCursor();
         openSessionStart = current.findOpenSessionStart();
         stateBytes = current.estimateStateBytes();
+        fileBytes = current.measureStage(Pipeline::countFileBytes);
         footprints = current.measureFootprints();
     }
 
@@ -168,6 +170,11 @@ final class LaneState implements StableState {
     @Override
     public long getStateBytes() {
         return stateBytes;
+    }
+
+    @Override
+    public long getFileBytes() {
+        return fileBytes;
     }
 
     @Override

@@ -282,7 +282,10 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
         if (isBlocked(frontier)) {
             return ReplayRole.Backlog.UNCOMMITTED;
         }
-        return hasBacklog(frontier, minBacklogDuration) && !isInOpenWindows()
+        // Replicas have different files, so a peer's state would have to be copied whole.
+        return hasBacklog(frontier, minBacklogDuration)
+                        && !isInOpenWindows()
+                        && getState().getFileBytes() == 0
                 ? ReplayRole.Backlog.COMMITTED
                 : ReplayRole.Backlog.CONFIRMABLE;
     }

@@ -164,10 +164,14 @@ final class StepExecutor {
         listener.prepareChunk(step);
         long estimatedNanos =
                 getCost(request).estimateTypicalNanos(step.getRowCount(), step.getPosition(), step.getEnd());
-        if (backlogSlot == null && !step.isStarted() && resources.liveSlots().isMemoryScarce()) {
+        // A step that waits for the disk must delay neither the event loop nor the queue of short steps.
+        boolean mayBlock = step.getState().getOperators().mayBlock();
+        if (backlogSlot == null
+                && (mayBlock || (!step.isStarted() && resources.liveSlots().isMemoryScarce()))) {
             requestWorker(request, false);
-        } else if (loopBudget.canRunStep(
-                getCost(request).estimateNanos(step.getRowCount(), step.getPosition(), step.getEnd()))) {
+        } else if (!mayBlock
+                && loopBudget.canRunStep(
+                        getCost(request).estimateNanos(step.getRowCount(), step.getPosition(), step.getEnd()))) {
             releaseSlot(backlogSlot);
             runOnLoop(request);
         } else if (backlogSlot != null) {

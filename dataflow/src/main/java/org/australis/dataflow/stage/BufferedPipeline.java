@@ -48,6 +48,11 @@ public final class BufferedPipeline {
         return pipeline == null ? cursor : Math.min(cursor, pipeline.getOpenSessionStart());
     }
 
+    /** See {@link Pipeline#mayBlock}. */
+    public boolean mayBlock() {
+        return pipeline != null && pipeline.mayBlock();
+    }
+
     public long estimateInputBytes() {
         return PortBatch.estimateTotalBytes(input);
     }

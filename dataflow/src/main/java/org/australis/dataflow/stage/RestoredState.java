@@ -10,6 +10,7 @@ public final class RestoredState implements StableState {
     private final FragmentProgram program;
     private final long cursor;
     private final long errorCount;
+    private final long fileBytes;
     private @Nullable Pipeline pipeline;
     private long stateBytes;
     private boolean isDiscarded;
@@ -20,6 +21,7 @@ public final class RestoredState implements StableState {
         this.pipeline = pipeline;
         this.cursor = cursor;
         stateBytes = pipeline == null ? 0 : pipeline.estimateStateBytes();
+        fileBytes = pipeline == null ? 0 : pipeline.countFileBytes();
         errorCount = pipeline == null ? 0 : pipeline.getErrorCount();
     }
 
@@ -58,6 +60,11 @@ public final class RestoredState implements StableState {
     @Override
     public long getStateBytes() {
         return stateBytes;
+    }
+
+    @Override
+    public long getFileBytes() {
+        return fileBytes;
     }
 
     /** The state of a stopped replica has a cursor but not its operators. */

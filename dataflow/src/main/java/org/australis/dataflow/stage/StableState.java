@@ -16,8 +16,11 @@ public interface StableState {
     /** Requires {@link #isUsable}. */
     Pipeline getPipeline();
 
-    /** Returns the size of the state after the last step. */
+    /** Returns the size of the state on the heap after the last step. */
     long getStateBytes();
+
+    /** Returns the size of the rest. */
+    long getFileBytes();
 
     /** Returns {@link Pipeline#getOpenSessionStart} at the cursor, but at most the cursor. It is {@code Timestamps.BEGINNING} if unknown. */
     long getOpenSessionStart();

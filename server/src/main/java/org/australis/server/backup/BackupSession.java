@@ -40,7 +40,8 @@ import org.slf4j.LoggerFactory;
 /** What one node keeps for one attempt of a backup. It suspends the trimming of all local partitions. Use it on the event loop. */
 final class BackupSession {
     private static final Logger LOG = LoggerFactory.getLogger(BackupSession.class);
-    private static final Pattern FRAGMENT_FILE = Pattern.compile("checkpoint|stopped-output|output-[0-9]+/stable/.*");
+    private static final Pattern FRAGMENT_FILE =
+            Pattern.compile("checkpoint|stopped-output|" + FragmentId.STATE_DIRECTORY + "/.*|output-[0-9]+/stable/.*");
     private static final Pattern UNUSED_FILE = Pattern.compile(".*\\.(tmp|damaged)");
 
     /** Exceeds a failover. Entries that are still uncommitted then belong to a region that is cut off, and stay in the backup. */

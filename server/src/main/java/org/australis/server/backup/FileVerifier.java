@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.australis.core.storage.ImmutableFile;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
@@ -51,7 +52,7 @@ final class FileVerifier {
                 .filter(file -> file.path().contains("/stable/"))
                 .collect(Collectors.toMap(file -> file, this::findIntactSpans));
         Set<StoredFile> damagedFiles = files.stream()
-                .filter(file -> !RecordFile.isIntact(new StoredFileReader(blocks, file))
+                .filter(file -> !isIntact(file)
                         || OutputFiles.lacksSealedSpan(file.path(), spansByFile.getOrDefault(file, new SpanSet())))
                 .collect(Collectors.toSet());
         Set<String> refusedPaths = new TreeSet<>();
@@ -128,6 +129,15 @@ final class FileVerifier {
         Span last = intactSpans.findLast();
         long end = last == null ? minEnd : Math.max(minEnd, last.to());
         return intactSpans.findGaps(start, Math.max(start, end));
+    }
+
+    private boolean isIntact(StoredFile file) {
+        String directory = getDirectory(file.path());
+        if (!directory.endsWith("/" + FragmentId.STATE_DIRECTORY)) {
+            return RecordFile.isIntact(new StoredFileReader(blocks, file));
+        }
+        return ImmutableFile.isIntact(
+                new StoredFileReader(blocks, file), file.path().substring(directory.length() + 1));
     }
 
     private SpanSet findIntactSpans(StoredFile file) {

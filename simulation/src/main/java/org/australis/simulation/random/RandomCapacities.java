@@ -13,13 +13,14 @@ public final class RandomCapacities {
 
     public static Capacities drawCapacities(RandomGenerator random) {
         Capacities defaults = Capacities.DEFAULT;
-        return new Capacities(
+        Capacities capacities = new Capacities(
                 (int) drawSize(random, 1, 32, defaults.stepRowCount()),
                 (int) drawSize(random, 2 << 10, 64 << 10, defaults.creditBytes()),
                 (int) drawSize(random, 256, 16 << 10, defaults.blockBytes()),
                 drawSize(random, 2 << 10, 64 << 10, defaults.chunkBytes()),
                 drawSize(random, 1 << 10, 32 << 10, defaults.spoolQuotaBytes()),
                 drawSize(random, 8 << 20, 64 << 20, LARGE_HEAP_BYTES));
+        return capacities.withMaxHeapStateBytes(capacities.spoolQuotaBytes() / 16);
     }
 
     /** Draws timeouts of 75 to 100% of the defaults. The promises' bounds allow no longer ones. */
