@@ -12,15 +12,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.australis.core.time.Timestamps;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.Directories;
 import org.australis.server.NodeServer;
 import org.australis.testkit.LoopbackPorts;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code backup} and {@code restore} on nodes in this JVM, one per region. */
@@ -93,6 +96,51 @@ class BackupTest {
         runCommand("backup", getBackup()).assertSuccess();
         assertThat(runCommand("restore", getBackup(), "--check").assertSuccess().output())
                 .contains("is intact");
+    }
+
+    /** Long keys make a state of over 32 MiB from little input. */
+    @Test
+    @Timeout(600)
+    void stateFilesAreRestored() throws IOException {
+        createCluster(1);
+        runCommand("sql", "-e", """
+            DROP QUERY q PURGE;
+            CREATE QUERY large AS
+              SELECT n, LAG(n) OVER (PARTITION BY LPAD(CAST(n % 30000 AS VARCHAR), 1000, 'x') ORDER BY ts) AS previous_n FROM t""").assertSuccess();
+        runCommand("ingest", "t", writeInput(50_000)).assertSuccess();
+        while (listStateFiles().isEmpty()) {
+            LockSupport.parkNanos(100 * Timestamps.MILLISECOND);
+        }
+        runCommand("backup", getBackup()).assertSuccess();
+        eraseNodes();
+        runCommand("restore", getBackup()).assertSuccess();
+        assertThat(listStateFiles()).isNotEmpty();
+
+        startNodes();
+        runCommand("nodes", "release").assertSuccess();
+        runCommand("ingest", "t", writeInput(50_010), "--resume", "--close").assertSuccess();
+        assertThat(runCommand("subscribe", "large", "--stable-only", "--format=csv", "--from", START.plusSeconds(50))
+                        .assertSuccess()
+                        .output()
+                        .lines()
+                        .skip(1))
+                .isEqualTo(IntStream.range(50_000, 50_010)
+                        .mapToObj(row -> row + "," + (row - 30_000))
+                        .toList());
+    }
+
+    /** It avoids a walk of the tree, in which a running node deletes files. */
+    private List<String> listStateFiles() {
+        return Stream.ofNullable(getCluster()
+                        .getDataDirectory("r01-n01")
+                        .resolve("fragments")
+                        .toFile()
+                        .listFiles())
+                .flatMap(Stream::of)
+                .flatMap(fragment -> Stream.ofNullable(
+                        fragment.toPath().resolve("state").toFile().list()))
+                .flatMap(Stream::of)
+                .toList();
     }
 
     @Test

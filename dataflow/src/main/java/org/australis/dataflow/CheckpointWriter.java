@@ -110,10 +110,11 @@ final class CheckpointWriter {
 
     /**
      * If a checkpoint is due, runs {@code saver} once the node has the memory. That must lead to {@link #saveCheckpoint}
-     * or {@link #cancelSave}.
+     * or {@link #cancelSave}. A replica that {@code isFinished} needs one more to free the files of its state.
      */
-    void beginSaveIfDue(long stableFrontier, LongSupplier stateSizer, Runnable saver) {
-        if (isSaving || !(stableFrontier > savedCursor ? endpoint.monotonicNanos() >= dueNanos : pollExpiredOutput())) {
+    void beginSaveIfDue(long stableFrontier, boolean isFinished, LongSupplier stateSizer, Runnable saver) {
+        boolean hasChanged = stableFrontier > savedCursor || (isFinished && store.hasSavedFiles());
+        if (isSaving || !(hasChanged ? endpoint.monotonicNanos() >= dueNanos : pollExpiredOutput())) {
             return;
         }
         isSaving = true;

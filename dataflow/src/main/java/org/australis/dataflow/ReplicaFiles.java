@@ -54,6 +54,10 @@ final class ReplicaFiles {
         return savedFiles.get(id);
     }
 
+    boolean hasSavedFiles() {
+        return !savedFiles.isEmpty();
+    }
+
     /** Opens the files of the stored checkpoint. Throws CORRUPT if one is missing. */
     List<ImmutableFile> openFiles(List<FileId> ids) {
         return ids.stream()

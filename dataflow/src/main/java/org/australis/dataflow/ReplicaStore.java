@@ -105,6 +105,10 @@ final class ReplicaStore {
         }
     }
 
+    boolean hasSavedFiles() {
+        return files.hasSavedFiles();
+    }
+
     FragmentId getFragmentId() {
         return id;
     }

@@ -27,7 +27,10 @@ final class StateCapturer {
     void poll() {
         if (isRunning() || checkpoints.hasUnsavedCopy() || isStateUsable()) {
             checkpoints.beginSaveIfDue(
-                    lifecycle.getStableFrontier(), this::getStateBytes, () -> runWithStableState(this::saveCheckpoint));
+                    lifecycle.getStableFrontier(),
+                    isFinished(),
+                    this::getStateBytes,
+                    () -> runWithStableState(this::saveCheckpoint));
         }
         if (isRunning()) {
             return;

@@ -58,7 +58,7 @@ class DiskStateTest {
         sendRows(12, false);
 
         assertRecordIsExact();
-        assertThat(reader.getTentativeRows()).isNotEmpty();
+        assertThat(reader.getTentativeEventCount()).isPositive();
     }
 
     @Test
@@ -122,7 +122,7 @@ class DiskStateTest {
         damageFiles(getReplica(1).getDisk());
         sendRows(30, false);
 
-        assertThat(script.showQueries().toString()).contains("has no state");
+        assertThat(script.showQueries().toString()).contains("every replica of a stage has lost its state");
         assertThat(listExpectedRows()).containsAll(reader.formatStableValues());
     }
 
@@ -139,6 +139,25 @@ class DiskStateTest {
         sendRows(15, false);
 
         assertRecordIsExact();
+    }
+
+    @Test
+    void stateOfGrowingKeysExceedsTheMemoryQuota() {
+        QuotaFixture fixture = new QuotaFixture("", QuotaFixture.HEAP_BYTES / 32);
+        RecordReader lengths = fixture.script.createQuery(
+                "q",
+                "start = 'earliest'",
+                "SELECT CHAR_LENGTH(LAG(LPAD(CAST(amount AS VARCHAR), 10000, 'x')) OVER (PARTITION BY amount ORDER BY ts)) AS previous_length FROM readings");
+
+        fixture.sendLiveRows(0, 15, 100, false);
+        fixture.script.commitSegment(1, 15, 16, new Reading(15, 0), new Reading(15, 1499), new Reading(15, 1500));
+        fixture.script.commitSegment(2, 15, 16);
+
+        fixture.script.waitUntilStable(lengths, 16);
+        assertThat(lengths.formatStableValues())
+                .hasSize(1503)
+                .filteredOn("[10000]"::equals)
+                .hasSize(2);
     }
 
     private void startQuery(int seed, int parallelism) {

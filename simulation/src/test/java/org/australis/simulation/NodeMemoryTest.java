@@ -11,12 +11,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node holds outside the lanes of its fragments fits its heap too. */
 class NodeMemoryTest {
@@ -135,24 +133,5 @@ class NodeMemoryTest {
         fixture.sendLiveRows(0, 2, 1, false);
 
         assertThat(fixture.estimateMaxHeapBytes()).isLessThan(MAX_HELD_BYTES);
-    }
-
-    @Test
-    @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
-    void queryWhoseKeysGrowWithoutBoundIsRefusedOrKeepsRunning() {
-        RecordReader reader;
-        try {
-            reader = script.createQuery(
-                    "q",
-                    "start = 'earliest'",
-                    "SELECT CHAR_LENGTH(LAG(LPAD(CAST(amount AS VARCHAR), 10000, 'x')) OVER (PARTITION BY amount ORDER BY ts)) AS previous_length FROM readings");
-        } catch (AustralisException refusal) {
-            assertThat(refusal).hasMessageContaining("without bound");
-            return;
-        }
-
-        fixture.sendLiveRows(0, 15, 100, false);
-
-        assertThat(reader.getFailure()).isEmpty();
     }
 }

@@ -19,8 +19,12 @@ final class QuotaFixture {
         this("");
     }
 
-    /** {@code tableOptions} is empty or begins with a comma. */
+    /** {@code tableOptions} is empty or begins with a comma. All state stays on the heap, where the quotas apply. */
     QuotaFixture(String tableOptions) {
+        this(tableOptions, Long.MAX_VALUE);
+    }
+
+    QuotaFixture(String tableOptions, long maxHeapStateBytes) {
         Capacities defaults = Capacities.DEFAULT;
         script = new ScriptedCluster(
                 1,
@@ -31,7 +35,8 @@ final class QuotaFixture {
                         defaults.blockBytes(),
                         8 << 10,
                         256 << 10,
-                        HEAP_BYTES),
+                        HEAP_BYTES,
+                        maxHeapStateBytes),
                 tableOptions);
         for (int stream = 1; stream <= 2; stream++) {
             script.cluster.executeSql("CREATE STREAM '" + stream + "' INTO readings WITH (region = 'r1')");
