@@ -397,7 +397,9 @@ final class OperatorPipeline implements Pipeline {
             operator.writeState(writer);
         }
         if (hasStoredEntries) {
-            streamStores().forEach(store -> store.writeState(writer));
+            for (Operator operator : operators) {
+                writer.writeList(operator.listStores(), (output, store) -> store.writeState(output));
+            }
         }
     }
 
@@ -450,7 +452,11 @@ final class OperatorPipeline implements Pipeline {
                 operator.readState(reader);
             }
             if (version == STORES_CHECKPOINT_VERSION) {
-                streamStores().forEach(store -> store.readState(reader));
+                // A later release may give an operator further stores, which begin empty.
+                for (Operator operator : operators) {
+                    List<KeyedStore> stores = operator.listStores();
+                    stores.subList(0, reader.readCount(stores.size())).forEach(store -> store.readState(reader));
+                }
             }
         } catch (RuntimeException exception) {
             // Batches describe their own columns, so one that does not fit the plan fails only where an operator uses

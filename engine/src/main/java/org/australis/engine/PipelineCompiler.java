@@ -154,8 +154,10 @@ public final class PipelineCompiler {
             case PlanNode.TopN topN -> () -> new TopNOperator(topN);
             case PlanNode.Over over -> () -> new OverOperator(over, options.storeFiles());
             case PlanNode.IntervalJoin join ->
-                join.limit() == null ? IntervalJoinOperator.compile(join) : LookupJoinOperator.compile(join);
-            case PlanNode.TemporalJoin join -> LookupJoinOperator.compile(join);
+                join.limit() == null
+                        ? IntervalJoinOperator.compile(join, options.storeFiles())
+                        : LookupJoinOperator.compile(join);
+            case PlanNode.TemporalJoin join -> LookupJoinOperator.compile(join, options.storeFiles());
             case PlanNode.ReferenceJoin join -> ReferenceJoinOperator.compile(join, getReferenceTable(join.table()));
         };
     }

@@ -145,8 +145,10 @@ class HeapAccountingTest {
                 "CREATE QUERY labels" + options + "SELECT MAX(" + LABEL + ") AS label FROM"
                         + " TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY window_start, window_end, id;");
         for (int index = 0; index < STATEFUL_QUERY_COUNT; index++) {
-            script.append("CREATE QUERY lag" + index + options + "SELECT CHAR_LENGTH(LAG(" + LABEL
-                    + ") OVER (PARTITION BY id ORDER BY ts)) AS previous_length FROM events;");
+            // The rows of a short range stay on the heap.
+            script.append(
+                    "CREATE QUERY range" + index + options + "SELECT CHAR_LENGTH(MAX(" + LABEL
+                            + ") OVER (PARTITION BY id ORDER BY ts RANGE INTERVAL '1' MINUTE PRECEDING)) AS max_length FROM events;");
         }
         for (int index = 0; index < FILTER_COUNT; index++) {
             script.append("CREATE QUERY filter" + index + options + "SELECT " + LABEL

@@ -37,6 +37,14 @@ final class ChunkBuilder {
                 Stream.concat(keys.stream(), Stream.of(inequalityColumn)).toList();
     }
 
+    List<Integer> getKeys() {
+        return keys;
+    }
+
+    int getTimeColumn() {
+        return timeColumn;
+    }
+
     /** Returns non-empty chunks that together hold {@code rows}. */
     List<Chunk> buildChunks(Batch rows) {
         List<Chunk> chunks = new ArrayList<>();

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -19,12 +20,18 @@ import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.state.BatchChunks;
+import org.australis.engine.store.KeyedStore;
+import org.australis.engine.store.StoreFiles;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes a {@link PlanNode.IntervalJoin} that has no limit, at each boundary. Port 0 is the left input.
  *
  * <p>No row has a mutable "matched" flag. An ANTI or LEFT join probes for a left row once, when its last possible partner
  * has arrived, and retains right rows until then. A SEMI join removes a left row when it emits it.
+ *
+ * <p>Rows that only wait to be probed can move to {@link StoredRows}: all right rows, and the left rows of an INNER join. A side that has stored rows
+ * moves each step's rows there, until all have expired.
  */
 public final class IntervalJoinOperator implements Operator {
     private final Program program;
@@ -35,6 +42,9 @@ public final class IntervalJoinOperator implements Operator {
     private final JoinSide left;
     private final JoinSide right;
     private final List<JoinSide> sides;
+    private final StoredRows storedLeft;
+    private final StoredRows storedRight;
+    private final List<KeyedStore> stores;
     private long previousBoundary = Timestamps.BEGINNING;
 
     /**
@@ -52,10 +62,19 @@ public final class IntervalJoinOperator implements Operator {
             ChunkBuilder rightBuilder,
             long leftRetention,
             boolean isSelfJoin,
-            long rightRetention) {}
+            long rightRetention) {
+        long getRetention(int side) {
+            return isSelfJoin ? Math.max(leftRetention, rightRetention) : side == 0 ? leftRetention : rightRetention;
+        }
+    }
 
-    private IntervalJoinOperator(Program program) {
+    private IntervalJoinOperator(Program program, StoredRows storedLeft, StoredRows storedRight) {
         this.program = program;
+        this.storedLeft = storedLeft;
+        this.storedRight = program.isSelfJoin() ? storedLeft : storedRight;
+        stores = program.isSelfJoin()
+                ? List.of(storedLeft.getStore())
+                : List.of(storedLeft.getStore(), storedRight.getStore());
         node = program.node();
         range = new TimeRange(node.lower(), node.upper());
         matcher = new ChunkMatcher(program.condition(), errors);
@@ -65,7 +84,7 @@ public final class IntervalJoinOperator implements Operator {
     }
 
     /** Compiles the node's condition once for all the operators that the result creates. */
-    public static Supplier<Operator> compile(PlanNode.IntervalJoin node) {
+    public static Supplier<Operator> compile(PlanNode.IntervalJoin node, @Nullable StoreFiles files) {
         JoinCondition condition = JoinCondition.compile(
                 node.left().schema(), node.leftKeys(), node.right().schema(), node.rightKeys(), node.condition());
         long leftRetention = Timestamps.add(node.upper(), node.rightTime().maxOffset());
@@ -91,7 +110,14 @@ public final class IntervalJoinOperator implements Operator {
                         && node.leftKeys().equals(node.rightKeys())
                         && node.leftTime().equals(node.rightTime()),
                 Timestamps.subtract(probeDelay, node.lower()));
-        return () -> new IntervalJoinOperator(program);
+        return () -> new IntervalJoinOperator(
+                program,
+                new StoredRows(
+                        program.leftBuilder(),
+                        node.left().schema(),
+                        program.getRetention(0),
+                        node.type() == JoinType.INNER ? files : null),
+                new StoredRows(program.rightBuilder(), node.right().schema(), program.getRetention(1), files));
     }
 
     @Override
@@ -103,6 +129,11 @@ public final class IntervalJoinOperator implements Operator {
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
+        for (int side = 0; side < sides.size(); side++) {
+            if (sides.get(side).shouldMoveTo(stores.get(side), estimateStateBytes())) {
+                sides.get(side).moveChunksTo(getStoredRows(side));
+            }
+        }
         int oldLeftCount = left.getChunkCount();
         int oldRightCount = right.getChunkCount();
         sides.forEach(JoinSide::indexPendingRows);
@@ -113,7 +144,11 @@ public final class IntervalJoinOperator implements Operator {
                     matcher.emitPairs(left.getChunk(leftIndex), right.getChunk(rightIndex), range, output);
                 }
             }
+            emitStoredPairs(oldLeftCount, oldRightCount, output);
         } else if (node.type() == JoinType.SEMI) {
+            for (int index = oldLeftCount; index < left.getChunkCount(); index++) {
+                emitRowsWithStoredPartners(index, output);
+            }
             for (int index = 0; index < left.getChunkCount(); index++) {
                 emitMatchedRows(index, index < oldLeftCount ? oldRightCount : 0, oldRightCount, output);
             }
@@ -121,13 +156,67 @@ public final class IntervalJoinOperator implements Operator {
         for (int index = 0; emitsUnmatchedRows(node.type()) && index < left.getChunkCount(); index++) {
             emitUnmatchedRows(left.getChunk(index), boundary, output);
         }
-        if (program.isSelfJoin()) {
-            left.compact(boundary, Math.max(program.leftRetention(), program.rightRetention()));
-        } else {
-            left.compact(boundary, program.leftRetention());
-            right.compact(boundary, program.rightRetention());
+        for (int side = 0; side < sides.size(); side++) {
+            if (!stores.get(side).isEmpty()) {
+                sides.get(side).moveChunksTo(getStoredRows(side));
+                stores.get(side).expireBefore(Timestamps.subtract(boundary, program.getRetention(side)));
+            }
+            sides.get(side).compact(boundary, program.getRetention(side));
         }
         previousBoundary = boundary;
+    }
+
+    private StoredRows getStoredRows(int side) {
+        return side == 0 ? storedLeft : storedRight;
+    }
+
+    /** Stored rows are from earlier steps, so only the chunks from the given indexes on have new pairs with them. */
+    private void emitStoredPairs(int firstLeftChunk, int firstRightChunk, Consumer<Batch> output) {
+        for (int index = firstLeftChunk; !storedRight.getStore().isEmpty() && index < left.getChunkCount(); index++) {
+            Chunk chunk = left.getChunk(index);
+            storedRight.readPartners(
+                    chunk,
+                    chunk.selectRows(_ -> true),
+                    node.leftKeys(),
+                    range,
+                    _ -> false,
+                    partners -> matcher.emitPairs(chunk, partners, range, output));
+        }
+        for (int index = firstRightChunk; !storedLeft.getStore().isEmpty() && index < right.getChunkCount(); index++) {
+            Chunk chunk = right.getChunk(index);
+            storedLeft.readPartners(
+                    chunk,
+                    chunk.selectRows(_ -> true),
+                    node.rightKeys(),
+                    range.reverseSides(),
+                    _ -> false,
+                    partners -> matcher.emitPairs(partners, chunk, range, output));
+        }
+    }
+
+    /** A stored partner has an earlier result time than a row of a new chunk, so any one of them gives the earliest pair. */
+    private void emitRowsWithStoredPartners(int leftIndex, Consumer<Batch> output) {
+        if (!storedRight.getStore().isEmpty()) {
+            Chunk chunk = left.getChunk(leftIndex);
+            long[] matchTimes = BatchChunks.repeatTime(Timestamps.END, chunk.getRowCount());
+            findStoredMatches(chunk, chunk.selectRows(_ -> true), matchTimes);
+            emitAndRemoveRows(
+                    leftIndex,
+                    chunk.selectRows(row -> matchTimes[row] != Timestamps.END),
+                    row -> matchTimes[row],
+                    output);
+        }
+    }
+
+    private void findStoredMatches(Chunk chunk, int[] rows, long[] matchTimes) {
+        IntPredicate isMatched = row -> matchTimes[row] != Timestamps.END;
+        storedRight.readPartners(
+                chunk,
+                IntStream.of(rows).filter(isMatched.negate()).toArray(),
+                node.leftKeys(),
+                range,
+                isMatched,
+                partners -> matcher.findMatches(chunk, rows, partners, range, matchTimes, false));
     }
 
     /** Emits and removes the rows of a left chunk that have a partner from {@code firstRightChunk} on. */
@@ -173,6 +262,9 @@ public final class IntervalJoinOperator implements Operator {
                 chunk.getDeadlineIndex(row -> computeUnmatchedTime(chunk, row)).selectRows(previousBoundary, boundary);
         if (dueRows.length > 0) {
             long[] matchTimes = findMatchTimes(chunk, dueRows, 0);
+            if (!storedRight.getStore().isEmpty()) {
+                findStoredMatches(chunk, dueRows, matchTimes);
+            }
             int[] unmatched = IntStream.of(dueRows)
                     .filter(row -> matchTimes[row] == Timestamps.END)
                     .toArray();
@@ -209,7 +301,8 @@ public final class IntervalJoinOperator implements Operator {
 
     @Override
     public Operator fork() {
-        IntervalJoinOperator copy = new IntervalJoinOperator(program);
+        IntervalJoinOperator copy =
+                new IntervalJoinOperator(program, new StoredRows(storedLeft), new StoredRows(storedRight));
         copy.previousBoundary = previousBoundary;
         copy.errors.setCount(errors.getCount());
         copy.left.copyFrom(left);
@@ -238,7 +331,16 @@ public final class IntervalJoinOperator implements Operator {
 
     @Override
     public long estimateStateBytes() {
-        return left.estimateBytes() + (program.isSelfJoin() ? 0 : right.estimateBytes());
+        long leftBytes = left.estimateBytes() + storedLeft.getStore().estimateHeapBytes();
+        return leftBytes
+                + (program.isSelfJoin()
+                        ? 0
+                        : right.estimateBytes() + storedRight.getStore().estimateHeapBytes());
+    }
+
+    @Override
+    public List<KeyedStore> listStores() {
+        return stores;
     }
 
     @Override

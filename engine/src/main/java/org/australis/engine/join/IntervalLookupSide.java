@@ -26,7 +26,7 @@ final class IntervalLookupSide implements LookupSide {
     }
 
     @Override
-    public void advance(long timeLimit, Consumer<List<LookupSide.Part>> lookup) {
+    public void advance(long timeLimit, Batch dueRows, Consumer<List<LookupSide.Part>> lookup) {
         rows.indexPendingRows();
         TimeRange range = new TimeRange(node.lower(), node.upper());
         lookup.accept(IntStream.range(0, rows.getChunkCount())

@@ -1,8 +1,11 @@
 package org.australis.engine.join;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -11,6 +14,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.engine.state.BatchChunks;
+import org.australis.engine.store.KeyedStore;
 
 /**
  * The retained rows of one input of an interval join. Each boundary adds one run, which has one chunk unless the
@@ -24,6 +28,11 @@ final class JoinSide {
     private static final int MAX_MERGED_ROW_COUNT = 1 << 16;
 
     private static final int MAX_LEVEL = 16;
+
+    /** A probe of a store reads all rows of its key, and cannot use the indexes of chunks. */
+    private static final int MAX_STORED_ROWS_PER_KEY = 64;
+
+    private static final int SAMPLE_COUNT = 15;
 
     private final ChunkBuilder chunkBuilder;
     private final List<Batch> pendingBatches = new ArrayList<>();
@@ -107,6 +116,46 @@ final class JoinSide {
         for (int first = findMergeStart(); first >= 0; first = findMergeStart()) {
             mergeChunks(first);
         }
+    }
+
+    /**
+     * Returns whether the chunks should move to {@code store}. Keys that have many rows stay on the heap for as long as the quota allows {@code joinBytes}. Call it
+     * before {@link #indexPendingRows}.
+     */
+    boolean shouldMoveTo(KeyedStore store, long joinBytes) {
+        return store.shouldTakeState(chunkBytes)
+                && (store.mustTakeState(joinBytes) || estimateRowsPerKey() <= MAX_STORED_ROWS_PER_KEY);
+    }
+
+    /** Moves all chunks to {@code target}. No row may have been removed. */
+    void moveChunksTo(StoredRows target) {
+        for (ListIterator<Entry> iterator = entries.listIterator(); iterator.hasNext(); ) {
+            target.appendChunk(iterator.next().chunk(), minLiveTime);
+            iterator.remove();
+        }
+        chunkBytes = 0;
+    }
+
+    /** Returns the median, over a sample of the rows of the largest chunk, of the number of rows with the same key. */
+    private long estimateRowsPerKey() {
+        Chunk sampled = entries.stream()
+                .map(Entry::chunk)
+                .max(Comparator.comparingInt(chunk -> chunk.matchableCount))
+                .orElseThrow();
+        long[] rowCounts = new long[SAMPLE_COUNT];
+        for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
+            int hash = sampled.hashes[(int) ((long) sample * sampled.matchableCount / SAMPLE_COUNT)];
+            for (int index = 0; index < entries.size() && rowCounts[sample] <= MAX_STORED_ROWS_PER_KEY; index++) {
+                Chunk chunk = getChunk(index);
+                for (int row = chunk.getBucketStart(hash);
+                        row < chunk.getBucketEnd(hash) && rowCounts[sample] <= MAX_STORED_ROWS_PER_KEY;
+                        row++) {
+                    rowCounts[sample] += chunk.hashes[row] == hash ? 1 : 0;
+                }
+            }
+        }
+        Arrays.sort(rowCounts);
+        return rowCounts[SAMPLE_COUNT / 2];
     }
 
     long estimateExpiredBytes() {

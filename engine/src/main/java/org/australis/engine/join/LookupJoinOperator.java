@@ -13,6 +13,9 @@ import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.PendingRows;
+import org.australis.engine.store.KeyedStore;
+import org.australis.engine.store.StoreFiles;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes a {@link PlanNode.TemporalJoin}, or a {@link PlanNode.IntervalJoin} that has a limit. A row of port 0 waits
@@ -47,14 +50,14 @@ public final class LookupJoinOperator implements Operator {
     }
 
     /** Compiles the node's expressions once for all the operators that the result creates. */
-    public static Supplier<Operator> compile(PlanNode.TemporalJoin node) {
+    public static Supplier<Operator> compile(PlanNode.TemporalJoin node, @Nullable StoreFiles files) {
         JoinCondition condition = VersionTable.compileCondition(node);
         JoinCondition keyEquality = VersionRun.compileKeyEquality(node);
         Program program = new Program(
                 LookupMatcher.Program.compile(node, node.type(), node.leftKeys(), condition, node.limit()),
                 node.leftTime().index(),
                 node.computeProbeDelay());
-        return () -> new LookupJoinOperator(program, new VersionTable(node, keyEquality));
+        return () -> new LookupJoinOperator(program, new VersionTable(node, keyEquality, files));
     }
 
     @Override
@@ -70,7 +73,7 @@ public final class LookupJoinOperator implements Operator {
     public void advance(long boundary, Consumer<Batch> output) {
         long timeLimit = Timestamps.subtract(boundary, program.delay());
         Batch dueRows = BatchChunks.extendRows(leftRows.removeBefore(timeLimit), List.of(), program.delay());
-        right.advance(timeLimit, parts -> matcher.joinRows(dueRows, program.timeColumn(), parts, output));
+        right.advance(timeLimit, dueRows, parts -> matcher.joinRows(dueRows, program.timeColumn(), parts, output));
     }
 
     @Override
@@ -109,6 +112,11 @@ public final class LookupJoinOperator implements Operator {
     @Override
     public long estimateStateBytes() {
         return leftRows.estimateBytes() + right.estimateBytes();
+    }
+
+    @Override
+    public List<KeyedStore> listStores() {
+        return right.listStores();
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.function.ObjLongConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.engine.store.KeyedStore;
 
 /** The right input of a {@link LookupJoinOperator}. */
 interface LookupSide {
@@ -15,10 +16,15 @@ interface LookupSide {
     void addPendingRows(Batch batch);
 
     /**
-     * Passes to {@code lookup} the partners of the left rows whose times are from the previous limit up to
+     * Passes to {@code lookup} the partners of {@code dueRows}, the left rows whose times are from the previous limit up to
      * {@code timeLimit}, and then drops what no later left row needs.
      */
-    void advance(long timeLimit, Consumer<List<Part>> lookup);
+    void advance(long timeLimit, Batch dueRows, Consumer<List<Part>> lookup);
+
+    /** See {@code Operator.listStores}. */
+    default List<KeyedStore> listStores() {
+        return List.of();
+    }
 
     LookupSide fork();
 

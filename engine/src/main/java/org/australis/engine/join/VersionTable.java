@@ -2,6 +2,7 @@ package org.australis.engine.join;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,10 +24,16 @@ import org.australis.engine.rank.RankOrder;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.KeyTable;
 import org.australis.engine.state.PendingRows;
+import org.australis.engine.store.KeyedStore;
+import org.australis.engine.store.StoreFiles;
+import org.australis.engine.store.StoreLayout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The right rows of a {@link PlanNode.TemporalJoin}, each with the end of its validity as an extra column. Current
  * versions are in runs of geometrically falling size, so a key has a logarithmic number of outdated versions at most.
+ *
+ * <p>If the join's keys include the primary key, many versions move to a store. Each step then builds its runs from the versions that its left rows read.
  */
 final class VersionTable implements LookupSide {
     /** The longest lifetime in one part is less than 2^3 times the shortest. */
@@ -37,11 +44,35 @@ final class VersionTable implements LookupSide {
     private final ChunkMatcher keyMatcher;
     private final PendingRows pendingRows;
     private final List<VersionRun> runs = new ArrayList<>();
+    private final KeyedStore store;
+
+    /** The left columns that equal the primary key, with -1 for a column of the key that the join does not compare. */
+    private final List<Integer> leftPrimaryKey;
+
     private long runBytes;
 
     /** Creates an empty table, given the result of {@link VersionRun#compileKeyEquality}. */
-    VersionTable(PlanNode.TemporalJoin node, JoinCondition keyEquality) {
+    VersionTable(PlanNode.TemporalJoin node, JoinCondition keyEquality, @Nullable StoreFiles files) {
+        this(
+                node,
+                keyEquality,
+                new KeyedStore(
+                        new StoreLayout(
+                                StoreLayout.listTypes(node.right().schema()),
+                                node.primaryKey(),
+                                node.rightTimeColumn(),
+                                1,
+                                Timestamps.END),
+                        node.rightKeys().containsAll(node.primaryKey()) ? files : null));
+    }
+
+    private VersionTable(PlanNode.TemporalJoin node, JoinCondition keyEquality, KeyedStore store) {
         this.node = node;
+        this.store = store;
+        leftPrimaryKey = node.primaryKey().stream()
+                .map(node.rightKeys()::indexOf)
+                .map(index -> index < 0 ? -1 : node.leftKeys().get(index))
+                .toList();
         this.keyEquality = keyEquality;
         keyMatcher = new ChunkMatcher(keyEquality, new ErrorCounter());
         pendingRows = new PendingRows(node.rightTimeColumn());
@@ -74,11 +105,30 @@ final class VersionTable implements LookupSide {
     }
 
     @Override
-    public void advance(long timeLimit, Consumer<List<LookupSide.Part>> lookup) {
+    public void advance(long timeLimit, Batch dueRows, Consumer<List<LookupSide.Part>> lookup) {
         Batch versions = new RankOrder(List.of()).sortEqualTimes(pendingRows.removeBefore(timeLimit));
+        if (store.shouldTakeState(runBytes)) {
+            Batch current = Batch.concatenate(
+                    runs.stream().map(VersionRun::selectCurrentVersions).toList());
+            runs.clear();
+            store.append(new Batch(
+                    current.rowCount(),
+                    current.getLongs(node.rightTimeColumn()),
+                    Arrays.copyOf(current.columns(), node.right().schema().size())));
+        }
+        if (!store.isEmpty()) {
+            Batch current = store.readHistory(dueRows, leftPrimaryKey, Timestamps.BEGINNING);
+            addRun(BatchChunks.extendRows(
+                    current, List.of(Column.Longs.repeatValue(Timestamps.END, current.rowCount())), 0));
+        }
         List<LookupSide.Part> parts = versions.isEmpty() ? new ArrayList<>() : addVersions(versions);
         runs.forEach(run -> parts.add(new LookupSide.Part(run.versions(), TimeRange.UNBOUNDED)));
         lookup.accept(parts);
+        if (!store.isEmpty()) {
+            runs.clear();
+            store.append(versions);
+            store.expireBefore(Timestamps.BEGINNING);
+        }
         while (runs.size() > 1
                 && 2L * runs.getLast().versions().getRowCount()
                         >= runs.get(runs.size() - 2).versions().getRowCount()) {
@@ -155,7 +205,7 @@ final class VersionTable implements LookupSide {
 
     @Override
     public LookupSide fork() {
-        VersionTable copy = new VersionTable(node, keyEquality);
+        VersionTable copy = new VersionTable(node, keyEquality, store.fork());
         copy.pendingRows.copyFrom(pendingRows);
         runs.forEach(run -> copy.runs.add(run.fork()));
         copy.runBytes = runBytes;
@@ -180,7 +230,12 @@ final class VersionTable implements LookupSide {
 
     @Override
     public long estimateBytes() {
-        return pendingRows.estimateBytes() + runBytes;
+        return pendingRows.estimateBytes() + runBytes + store.estimateHeapBytes();
+    }
+
+    @Override
+    public List<KeyedStore> listStores() {
+        return List.of(store);
     }
 
     @Override

@@ -91,9 +91,13 @@ public final class HistoryReader {
         return keyStarts.size() - 1;
     }
 
-    /** Returns the rows that have {@code key}, in their order. */
+    /** Returns the ascending indexes of the rows that have {@code key}. */
+    public int[] listRows(int key) {
+        return Arrays.copyOfRange(sortedRows, keyStarts.getInt(key), keyStarts.getInt(key + 1));
+    }
+
     public Batch gatherRows(int key) {
-        int[] keyRows = Arrays.copyOfRange(sortedRows, keyStarts.getInt(key), keyStarts.getInt(key + 1));
+        int[] keyRows = listRows(key);
         return rows.gather(keyRows, keyRows.length);
     }
 
@@ -165,6 +169,16 @@ public final class HistoryReader {
             }
         }
         return entryOffsets.size() - previousEntryCount;
+    }
+
+    /** Returns the time of the entry that was collected last, which is the earliest one of its read. */
+    public long getLastEntryTime() {
+        return entryTimes.getLong(entryTimes.size() - 1);
+    }
+
+    /** Returns the encoded size of the collected entries. */
+    public int getEntryBytes() {
+        return entryByteCount;
     }
 
     /** Removes what the last call of {@link #readEntries} has collected. */

@@ -72,6 +72,16 @@ public final class KeyedStore {
         return files != null && stateBytes > files.getMaxHeapStateBytes();
     }
 
+    /** Like {@link #shouldTakeState}, for an operator that is far slower with a store, and so uses one only to stay within its memory quota. */
+    public boolean mustTakeState(long stateBytes) {
+        return files != null && stateBytes > files.getQuotaBytes() / 8 * 7;
+    }
+
+    /** Returns the time of the last entry, or {@code Timestamps.BEGINNING} if the store is empty. */
+    public long getMaxTime() {
+        return runs.isEmpty() ? Timestamps.BEGINNING : runs.getLast().summary.maxTime();
+    }
+
     /** Returns whether a read or an append may wait for the disk. */
     public boolean mayBlock() {
         return files != null && !runs.isEmpty();
@@ -83,10 +93,9 @@ public final class KeyedStore {
             return;
         }
         Run run = encodeRun(sortByTime(entries));
-        if (!runs.isEmpty() && run.summary.minTime() < runs.getLast().summary.maxTime()) {
-            throw new IllegalArgumentException(
-                    "an entry at " + Timestamps.format(run.summary.minTime()) + " follows one at "
-                            + Timestamps.format(runs.getLast().summary.maxTime()));
+        if (run.summary.minTime() < getMaxTime()) {
+            throw new IllegalArgumentException("an entry at " + Timestamps.format(run.summary.minTime())
+                    + " follows one at " + Timestamps.format(getMaxTime()));
         }
         List<Run> newRuns = new ArrayList<>(runs);
         newRuns.add(run);

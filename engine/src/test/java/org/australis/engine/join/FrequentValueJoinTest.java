@@ -65,7 +65,7 @@ class FrequentValueJoinTest {
             int rightPort = random.nextInt(2);
             Batch left = drawRows(random);
             Batch right = rightPort == 0 ? left : drawRows(random);
-            Operator reference = IntervalJoinOperator.compile(createJoin(type, rightPort, keys, 1, hidden))
+            Operator reference = IntervalJoinOperator.compile(createJoin(type, rightPort, keys, 1, hidden), null)
                     .get();
             List<Batch> expected = new ArrayList<>();
             reference.accept(0, left, expected::add);
@@ -73,7 +73,10 @@ class FrequentValueJoinTest {
             reference.advance(Timestamps.END, expected::add);
 
             Batch actual = OperatorHarness.verifyContract(
-                    IntervalJoinOperator.compile(createJoin(type, rightPort, keys, 1, comparison)), seed, left, right);
+                    IntervalJoinOperator.compile(createJoin(type, rightPort, keys, 1, comparison), null),
+                    seed,
+                    left,
+                    right);
 
             OperatorHarness.assertSameRows(actual, Batch.concatenate(expected));
             outputRowCount += actual.rowCount();
@@ -88,13 +91,17 @@ class FrequentValueJoinTest {
     void rowsOfOneValueAreNotCandidatesOfEachOther(JoinType type, long expectedRowCount) {
         int stepRowCount = 4000;
         int stepCount = 100;
-        Operator join = IntervalJoinOperator.compile(createJoin(
-                        type,
-                        1,
-                        List.of(1),
-                        Timestamps.SECOND,
-                        createCondition(
-                                ScalarFunction.LESS, createColumn(PAIR_SCHEMA, 2), createColumn(PAIR_SCHEMA, 8))))
+        Operator join = IntervalJoinOperator.compile(
+                        createJoin(
+                                type,
+                                1,
+                                List.of(1),
+                                Timestamps.SECOND,
+                                createCondition(
+                                        ScalarFunction.LESS,
+                                        createColumn(PAIR_SCHEMA, 2),
+                                        createColumn(PAIR_SCHEMA, 8))),
+                        null)
                 .get();
         AtomicLong rowCount = new AtomicLong();
         for (int step = 0; step <= stepCount; step++) {

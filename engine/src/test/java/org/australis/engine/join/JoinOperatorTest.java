@@ -88,7 +88,7 @@ class JoinOperatorTest {
                             && isPair(a, b, keys, condition),
                     row -> Math.max(row.resultTime(), row.getLong(0) + upper + rightTime.maxOffset()));
             Batch actual = OperatorHarness.verifyContract(
-                    IntervalJoinOperator.compile(node),
+                    IntervalJoinOperator.compile(node, null),
                     seed,
                     TestRow.toBatch(SCHEMA, left),
                     TestRow.toBatch(SCHEMA, right));
@@ -166,7 +166,7 @@ class JoinOperatorTest {
                         current.values().stream().filter(version -> isPair(row, version, keys, condition))));
             }
             Batch actual = OperatorHarness.verifyContract(
-                    LookupJoinOperator.compile(node),
+                    LookupJoinOperator.compile(node, null),
                     seed,
                     TestRow.toBatch(SCHEMA, left),
                     TestRow.toBatch(SCHEMA, versions));

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.RowHash;
@@ -26,10 +27,14 @@ import org.australis.engine.aggregate.ReferenceAggregates;
 import org.australis.engine.operator.RandomRows;
 import org.australis.engine.operator.TestRow;
 import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.OrderedCall;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.RowFrame;
+import org.australis.engine.plan.ScalarFunction;
 import org.australis.engine.plan.TimeColumn;
+import org.australis.engine.state.BatchChunks;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +93,60 @@ class StoredOperatorTest {
                 6);
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void intervalJoinsEqualThoseOnTheHeap(int seed) {
+        JoinType type = JoinType.values()[seed % JoinType.values().length];
+        long[] bounds = new long[][] {{-200, -1}, {-60, 40}, {-150, 0}, {-300, -100}, {-30, 90}}[seed % 5];
+        List<Integer> keys = seed % 3 == 0 ? List.of(RandomRows.INT) : selectManyKeys(seed);
+        TimeColumn time = new TimeColumn(RandomRows.TIME, seed / 14 * 9 * TICK);
+        Expression condition = new Expression.Call(
+                ScalarFunction.LESS,
+                Stream.of(0, RandomRows.SCHEMA.size())
+                        .<Expression>map(offset ->
+                                new Expression.ColumnReference(offset + RandomRows.MEASUREMENT, DataType.DOUBLE))
+                        .toList(),
+                DataType.BOOLEAN);
+        PlanNode right = seed % 8 == 0 ? RandomRows.INPUT : new PlanNode.Input(1, RandomRows.SCHEMA);
+        verifyPlan(
+                new PlanNode.IntervalJoin(
+                        RandomRows.INPUT,
+                        right,
+                        type,
+                        keys,
+                        keys,
+                        time,
+                        time,
+                        bounds[0] * TICK,
+                        bounds[1] * TICK,
+                        condition),
+                seed,
+                seed % 3 == 0 ? 12 : 4,
+                time.maxOffset());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void temporalJoinsEqualThoseOnTheHeap(int seed) {
+        JoinType type = JoinType.values()[seed % JoinType.values().length];
+        List<Integer> keys = seed % 3 == 0 ? List.of(RandomRows.VARCHAR, RandomRows.INT) : List.of(RandomRows.INT);
+        List<Integer> primaryKey = seed % 2 == 0 ? keys.reversed() : List.of(RandomRows.INT);
+        verifyPlan(
+                new PlanNode.TemporalJoin(
+                        RandomRows.INPUT,
+                        new PlanNode.Input(1, RandomRows.SCHEMA),
+                        type,
+                        keys,
+                        keys,
+                        TIME,
+                        RandomRows.TIME,
+                        primaryKey,
+                        null,
+                        null),
+                seed,
+                4);
+    }
+
     @Test
     void stepOfAHotKeyReadsASmallPartOfItsFrame() {
         AggregateCall count = new AggregateCall(
@@ -129,10 +188,14 @@ class StoredOperatorTest {
         return RandomRows.concatenateLists(RandomRows.selectKeys(seed), List.of(RandomRows.INT));
     }
 
-    /** Rows stop for a while, so that a store with a retention becomes empty. */
     private static void verifyPlan(PlanNode plan, int seed, int rowsPerTick) {
+        verifyPlan(plan, seed, rowsPerTick, 0);
+    }
+
+    /** Rows stop for a while, so that a store with a retention becomes empty. */
+    private static void verifyPlan(PlanNode plan, int seed, int rowsPerTick, long maxOffset) {
         Random random = new Random(seed);
-        Batch input = generateInput(seed, rowsPerTick * TICK_COUNT);
+        Batch input = generateInput(seed, rowsPerTick * TICK_COUNT, maxOffset);
         TestFiles disk = new TestFiles(seed % 4 == 3 ? 20_000 : 4000);
         PipelineFactory factory = compilePlan(plan, disk.files);
         Pipeline expected = compilePlan(plan, null).create();
@@ -167,6 +230,7 @@ class StoredOperatorTest {
 
     private static Batch runStep(Pipeline pipeline, Batch rows, long boundary) {
         pipeline.accept(0, rows);
+        pipeline.accept(1, BatchChunks.filterRows(rows, row -> row % 3 > 0));
         return pipeline.advance(boundary);
     }
 
@@ -175,7 +239,7 @@ class StoredOperatorTest {
                 plan, new PipelineOptions(Timestamps.BEGINNING, Map.of(), Long.MAX_VALUE, () -> false, files));
     }
 
-    private static Batch generateInput(int seed, int rowCount) {
+    private static Batch generateInput(int seed, int rowCount, long maxOffset) {
         Random random = new Random(seed);
         List<TestRow> rows = new ArrayList<>();
         for (TestRow row : RandomRows.generateRows(seed, rowCount, TICK_COUNT, 0)) {
@@ -186,7 +250,7 @@ class StoredOperatorTest {
                 values.set(RandomRows.INT, random.nextInt(300));
             }
             if (tick < 0 || tick > 400) {
-                rows.add(new TestRow(tick * TICK, values));
+                rows.add(new TestRow(tick * TICK + maxOffset - random.nextLong(2 * maxOffset + 1), values));
             }
         }
         return TestRow.toBatch(RandomRows.SCHEMA, rows);

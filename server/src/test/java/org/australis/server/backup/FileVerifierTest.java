@@ -11,9 +11,13 @@ import java.util.List;
 import java.util.Map;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.batch.Batch;
+import org.australis.core.io.Environment;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormats;
+import org.australis.core.storage.ImmutableFile;
+import org.australis.core.storage.ImmutableFileWriter;
 import org.australis.core.storage.RecordFile;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireWriter;
 import org.australis.dataflow.deployment.FragmentId;
 import org.australis.dataflow.feed.Segment;
@@ -233,6 +237,31 @@ class FileVerifierTest {
     private void verifyFiles(List<StoredFile> previous, List<StoredFile> files) {
         new FileVerifier(new BlockStore(backupDirectory), previous, faults, Map.of(), Map.of())
                 .verifyFiles("n0", REPLICAS, files);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"intact", "damaged", "truncated"})
+    void stateFileIsAcceptedOnlyIfItIsIntact(String condition) {
+        ImmutableFile file;
+        try (ImmutableFileWriter writer = new ImmutableFileWriter(storage.getBlobStorage())) {
+            writer.appendBytes(new byte[10_000], 0, 10_000);
+            file = writer.finishFile();
+        }
+        SimulatedWorld world = new SimulatedWorld(1);
+        Environment environment = world.addProcess("a", "region").start();
+        world.await(ImmutableFile.saveFiles(environment, "state", List.of(file)), Timestamps.SECOND);
+        Storage.File saved = environment.storage().open(ImmutableFile.formatPath("state", file.getId()));
+        byte[] bytes = new byte[condition.equals("truncated") ? 2 * ImmutableFile.PAGE_BYTES : (int) saved.size()];
+        saved.read(0, bytes, 0, bytes.length);
+        bytes[5000] = (byte) (condition.equals("damaged") ? 1 : 0);
+        String path = ImmutableFile.formatPath(new FragmentId(1, 0, 0).toStateDirectory(), file.getId());
+        List<StoredFile> files = List.of(storeFile(SEALED_NAME, 0, 3, NO_DAMAGE), storeBytes(path, bytes));
+
+        if (condition.equals("intact")) {
+            assertThatCode(() -> verifyFiles(List.of(), files)).doesNotThrowAnyException();
+        } else {
+            assertThatThrownBy(() -> verifyFiles(List.of(), files)).hasMessageContaining("has damage in " + path);
+        }
     }
 
     private StoredFile storeFile(String name, int from, int to, int damagedTime) {
