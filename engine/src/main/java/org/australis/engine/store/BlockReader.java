@@ -17,6 +17,12 @@ final class BlockReader {
     private long bufferStart;
 
     private long bufferEnd;
+    private int directoryStart;
+
+    /** The argument and the result of the last call of {@link #findBlock}. */
+    private long lastHash = Long.MIN_VALUE;
+
+    private int lastBlock;
 
     BlockReader(Run run, int readAheadPageCount) {
         this.run = run;
@@ -43,8 +49,33 @@ final class BlockReader {
                             .readPages(blockStart / ImmutableFile.PAGE_CONTENT_BYTES, pageCount, bytes);
             bufferStart = blockStart;
         }
-        start = (int) (blockStart - bufferStart);
+        directoryStart = (int) (blockStart - bufferStart);
+        start = directoryStart + (run.file == null ? 0 : Short.BYTES * Run.DIRECTORY_LENGTH);
         end = (int) (blockEnd - bufferStart);
+    }
+
+    /** As {@link RunIndex#findBlock}. Hashes are uniform, so the distance from the last one predicts the block. */
+    int findBlock(long hash, long to) {
+        int blockCount = run.summary.blockCount();
+        long distance = Math.multiplyHigh((hash >> 2) - (lastHash >> 2), 4L * blockCount);
+        lastBlock = index.findBlock(hash, to, Math.clamp(lastBlock + distance, 0, blockCount - 1));
+        lastHash = hash;
+        return lastBlock;
+    }
+
+    /** Returns an entry of the loaded block that is shortly before the first one with {@code hash}, or its first entry. */
+    int findScanStart(long hash) {
+        int scanStart = start;
+        int rangeCount = 0;
+        for (int stride = run.file == null ? 0 : (Run.DIRECTORY_LENGTH + 1) / 2; stride > 0; stride /= 2) {
+            int offset = (int)
+                    EntryCodec.getPrefix(bytes, directoryStart + Short.BYTES * (rangeCount + stride - 1), Short.BYTES);
+            if (offset > 0 && EntryCodec.hashEntry(bytes, directoryStart + offset) < hash) {
+                rangeCount += stride;
+                scanStart = directoryStart + offset;
+            }
+        }
+        return scanStart;
     }
 
     boolean hasEntryAt(int offset) {

@@ -109,6 +109,11 @@ final class EntryCodec {
         return hash;
     }
 
+    static long hashEntry(byte[] bytes, int offset) {
+        int keyStart = skipLength(bytes, offset);
+        return hashKey(bytes, keyStart, findEnd(bytes, keyStart));
+    }
+
     static long getLong(byte[] bytes, int position) {
         return (long) LONGS.get(bytes, position);
     }

@@ -218,7 +218,7 @@ public final class HistoryReader {
     }
 
     private void scanRun(BlockReader reader, long hash, int row) {
-        int block = reader.index.findBlock(hash, to);
+        int block = reader.findBlock(hash, to);
         do {
             reader.loadBlock(block++);
         } while (scanBlock(reader, hash, keys.offsets[row], keys.offsets[row + 1] - keys.offsets[row])
@@ -232,7 +232,9 @@ public final class HistoryReader {
         byte[] bytes = reader.bytes;
         long keyPrefix = EntryCodec.getPrefix(keys.bytes, keyOffset, keyLength);
         boolean hasMatch = false;
-        for (int offset = reader.start; reader.hasEntryAt(offset); offset = EntryCodec.findEnd(bytes, offset)) {
+        for (int offset = reader.findScanStart(hash);
+                reader.hasEntryAt(offset);
+                offset = EntryCodec.findEnd(bytes, offset)) {
             int keyStart = EntryCodec.skipLength(bytes, offset);
             // The prefix includes the key's length.
             if (EntryCodec.getPrefix(bytes, keyStart, keyLength) == keyPrefix
@@ -252,7 +254,7 @@ public final class HistoryReader {
                 if (time < to && !collectEntry(bytes, offset, time)) {
                     return false;
                 }
-            } else if (hasMatch && EntryCodec.hashKey(bytes, keyStart, EntryCodec.findEnd(bytes, keyStart)) != hash) {
+            } else if (hasMatch && EntryCodec.hashEntry(bytes, offset) != hash) {
                 return false;
             }
         }

@@ -10,9 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, non-empty sequence of entries, by ascending hash of the key and then from the last appended to the first. It is an
- * array or a file. A file has blocks of whole pages, which are padded with zeros, and then its {@link RunIndex}.
+ * array or a file. A file has blocks of whole pages, and then its {@link RunIndex}. Such a block begins with a directory, and is padded with zeros.
  */
 final class Run {
+    /** The directory has the offset of the first entry that starts in each further range of this length, in 2 bytes, or 0 for none. */
+    static final int DIRECTORY_RANGE_BYTES = 256;
+
+    static final int DIRECTORY_LENGTH = ImmutableFile.PAGE_BYTES / DIRECTORY_RANGE_BYTES - 1;
+
     private static final int OBJECT_BYTES = 256;
 
     /** @param dataBytes the length of all blocks */

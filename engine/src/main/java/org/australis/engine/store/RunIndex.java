@@ -89,20 +89,32 @@ final class RunIndex {
         return (getWord(filter, findFilterWord(hash)) & mask) == mask;
     }
 
-    /** Returns the first block that can have an entry with {@code hash} and a time before {@code to}. */
-    int findBlock(long hash, long to) {
-        int low = 0;
-        int high = blockCount - 1;
-        while (low < high) {
-            int middle = (low + high + 1) >>> 1;
-            long firstHash = getFirstHash(middle);
-            if (firstHash < hash || (firstHash == hash && getFirstTime(middle) >= to)) {
+    /** Returns the first block that can have an entry with {@code hash} and a time before {@code to}. It searches outwards from {@code guess}. */
+    int findBlock(long hash, long to, int guess) {
+        int low = guess;
+        int high = guess + 1;
+        for (int stride = 1; !startsBefore(low, hash, to); stride *= 2) {
+            high = low;
+            low = Math.max(0, low - stride);
+        }
+        for (int stride = 1; high < blockCount && startsBefore(high, hash, to); stride *= 2) {
+            low = high;
+            high = Math.min(blockCount, high + stride);
+        }
+        while (high - low > 1) {
+            int middle = (low + high) >>> 1;
+            if (startsBefore(middle, hash, to)) {
                 low = middle;
             } else {
-                high = middle - 1;
+                high = middle;
             }
         }
         return low;
+    }
+
+    private boolean startsBefore(int block, long hash, long to) {
+        long firstHash = getFirstHash(block);
+        return block == 0 || firstHash < hash || (firstHash == hash && getFirstTime(block) >= to);
     }
 
     long getFirstHash(int block) {

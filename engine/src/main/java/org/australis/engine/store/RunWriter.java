@@ -21,6 +21,7 @@ final class RunWriter {
     private final WireWriter buffer;
 
     private int blockBytes;
+    private int directoryLength;
     private long lastHash;
     private long hashCount;
     private long minTime = Timestamps.END;
@@ -50,6 +51,15 @@ final class RunWriter {
             blockWords.add(hash);
             blockWords.add(time);
             blockWords.add(getSize());
+            if (file != null) {
+                blockBytes = Short.BYTES * Run.DIRECTORY_LENGTH;
+                buffer.writeRaw(new byte[blockBytes], 0, blockBytes);
+                directoryLength = 0;
+            }
+        }
+        for (; file != null && directoryLength < blockBytes / Run.DIRECTORY_RANGE_BYTES; directoryLength++) {
+            buffer.array()[Short.BYTES * directoryLength] = (byte) blockBytes;
+            buffer.array()[Short.BYTES * directoryLength + 1] = (byte) (blockBytes >>> Byte.SIZE);
         }
         if (hashCount == 0 || hash > lastHash) {
             index.addHash(hash);
