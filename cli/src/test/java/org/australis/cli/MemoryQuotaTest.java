@@ -58,11 +58,12 @@ class MemoryQuotaTest {
                         rowCount);
                 assertThat(completedCount).isEqualTo(rowCount == 900 ? QUERY_COUNT : 0);
             }
-            // Each of these stays within its own quota, but together they exceed the heap.
+            // Each of these stays within its own quota, but together they exceed the heap. A short interval stays on
+            // the heap.
             int completedCount = runQueries(
                     client,
                     "steady",
-                    "SELECT a.id FROM steady a JOIN steady b ON a.id = -b.id AND b.ts BETWEEN a.ts - INTERVAL '1' HOUR AND a.ts + INTERVAL '1' HOUR",
+                    "SELECT a.id FROM steady a JOIN steady b ON a.id = -b.id AND b.ts BETWEEN a.ts - INTERVAL '1' MINUTE AND a.ts + INTERVAL '1' MINUTE",
                     35,
                     10_000);
             assertThat(completedCount).isStrictlyBetween(0, QUERY_COUNT);

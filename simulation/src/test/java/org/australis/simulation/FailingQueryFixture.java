@@ -140,6 +140,7 @@ abstract class FailingQueryFixture {
         process.restart();
     }
 
+    /** All state stays on the heap, where the quotas apply. */
     static Capacities createCapacities(long heapBytes) {
         Capacities defaults = Capacities.DEFAULT;
         return new Capacities(
@@ -148,6 +149,7 @@ abstract class FailingQueryFixture {
                 defaults.blockBytes(),
                 8 << 10,
                 defaults.spoolQuotaBytes(),
-                heapBytes);
+                heapBytes,
+                Long.MAX_VALUE);
     }
 }

@@ -292,6 +292,7 @@ class QueryFailureTest {
                 .toArray(Reading[]::new);
     }
 
+    /** All state stays on the heap, where the quotas apply. */
     private static Capacities createCapacities(long heapBytes) {
         Capacities defaults = Capacities.DEFAULT;
         return new Capacities(
@@ -300,6 +301,7 @@ class QueryFailureTest {
                 defaults.blockBytes(),
                 8 << 10,
                 defaults.spoolQuotaBytes(),
-                heapBytes);
+                heapBytes,
+                Long.MAX_VALUE);
     }
 }

@@ -91,9 +91,7 @@ final class Run {
             byte[] bytes = reader.readBytes();
             RunWriter writer = RunWriter.createOnHeap(summary.hashCount(), bytes.length);
             for (int offset = 0; offset < bytes.length; offset = EntryCodec.findEnd(bytes, offset)) {
-                int keyStart = EntryCodec.skipLength(bytes, offset);
-                writer.appendEntry(
-                        EntryCodec.hashKey(bytes, keyStart, EntryCodec.findEnd(bytes, keyStart)), bytes, offset);
+                writer.appendEntry(EntryCodec.hashEntry(bytes, offset), bytes, offset);
             }
             return writer.finishRun();
         }
