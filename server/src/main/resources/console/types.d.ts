@@ -21,6 +21,7 @@ export type Fragment = Progress & {
   node: string;
   cost: { input_row_count: number; compute_nanos: number; latency_nanos: number | null };
   state_bytes: number;
+  state_file_bytes: number;
   error_count: number;
   failure?: string;
 };

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             BenchOracleCommand.class,
             BenchFaultsCommand.class,
             BenchSelectCommand.class,
+            BenchHistoryCommand.class,
             BenchDurabilityCommand.class
         })
 final class BenchCommand {}

@@ -180,7 +180,10 @@ final class StatusPrinter {
                 formatState(fragment.state(), fragment.correction()),
                 Timestamps.format(fragment.stableFrontier()),
                 Timestamps.format(fragment.liveFrontier()),
-                Math.ceilDiv(fragment.stateBytes(), 1024) + " KiB",
+                Math.ceilDiv(fragment.stateBytes(), 1024) + " KiB"
+                        + (fragment.fileBytes() == 0
+                                ? ""
+                                : " + " + Math.ceilDiv(fragment.fileBytes(), 1 << 20) + " MiB on disk"),
                 String.valueOf(fragment.errorCount()),
                 describeFragmentWait(fragment));
     }

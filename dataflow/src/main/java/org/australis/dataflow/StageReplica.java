@@ -201,6 +201,7 @@ final class StageReplica implements MemoryGuard.Replica {
                 store.computeRetainedFrom(),
                 status.missing(),
                 state.stableState().getStateBytes(),
+                state.stableState().getFileBytes(),
                 state.stableState().getErrorCount(),
                 run != null && run.isInputTrimmed()
                         ? ClusterStatus.FragmentStatus.TRIMMED_INPUT

@@ -250,8 +250,10 @@ final class NodeMetrics {
                         status -> Optional.ofNullable(status.cost().latencyNanos())
                                 .map(nanos -> (double) nanos / Timestamps.SECOND)
                                 .orElse(Double.NaN)),
-                createFragmentGauge("state_bytes", "Size of the operators' state.", replicas, status ->
+                createFragmentGauge("state_bytes", "Size of the operators' state on the heap.", replicas, status ->
                         (double) status.stateBytes()),
+                createFragmentGauge("state_file_bytes", "Size of the operators' state on disk.", replicas, status ->
+                        (double) status.fileBytes()),
                 createFragmentGauge(
                         "expression_errors", "Evaluations that failed and yielded NULL.", replicas, status ->
                                 (double) status.errorCount()));

@@ -190,6 +190,7 @@ class ReplicaReplacerTest {
                                 List.of(),
                                 0,
                                 0,
+                                0,
                                 "",
                                 false,
                                 false,

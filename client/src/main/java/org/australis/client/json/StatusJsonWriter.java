@@ -122,6 +122,7 @@ public final class StatusJsonWriter {
             writeCorrection(fragment.correction());
             generator.writeObjectField("cost", fragment.cost());
             generator.writeNumberField("state_bytes", fragment.stateBytes());
+            generator.writeNumberField("state_file_bytes", fragment.fileBytes());
             generator.writeNumberField("error_count", fragment.errorCount());
             JsonFields.writeUnlessEmpty(generator, "failure", fragment.failure());
             generator.writeEndObject();

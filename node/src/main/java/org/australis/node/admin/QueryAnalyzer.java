@@ -18,8 +18,16 @@ import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 
 /** Answers EXPLAIN ANALYZE with the cost of each replica of a query. */
 record QueryAnalyzer(Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
-    private static final List<String> COLUMNS =
-            List.of("stage", "partition", "node", "state", "input_rows", "compute_ms", "state_bytes", "latency_ms");
+    private static final List<String> COLUMNS = List.of(
+            "stage",
+            "partition",
+            "node",
+            "state",
+            "input_rows",
+            "compute_ms",
+            "state_bytes",
+            "latency_ms",
+            "state_file_bytes");
 
     CompletableFuture<StatementResult> analyzeQuery(QueryEntry query) {
         Map<String, CompletableFuture<List<FragmentStatus>>> reportsByNode = new HashMap<>();
@@ -51,8 +59,9 @@ record QueryAnalyzer(Function<String, CompletableFuture<List<FragmentStatus>>> s
                         status.stateBytes(),
                         Optional.ofNullable(status.cost().latencyNanos())
                                 .map(nanos -> Long.toString(nanos / Timestamps.MILLISECOND))
-                                .orElse("")))
-                .orElseGet(() -> Stream.of("unknown", "", "", "", ""));
+                                .orElse(""),
+                        status.fileBytes()))
+                .orElseGet(() -> Stream.of("unknown", "", "", "", "", ""));
         return Stream.concat(Stream.of(id.stage() + 1, id.partition() + 1, node), figures)
                 .map(String::valueOf)
                 .toList();

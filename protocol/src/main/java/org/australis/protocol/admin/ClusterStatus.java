@@ -184,6 +184,7 @@ public record ClusterStatus(
      *
      * @param checkpointTime the time up to which its output is durable, and its state too unless it has stopped
      * @param retainedFrom the time before which its output is trimmed
+     * @param stateBytes the size of its stable state on the heap, to which that in files adds {@code fileBytes}
      * @param errorCount expression evaluations that failed and yielded NULL
      * @param failure why the replica has stopped, or empty
      * @param finished whether it will never read input again
@@ -204,6 +205,7 @@ public record ClusterStatus(
             long retainedFrom,
             List<MissingInput> missing,
             long stateBytes,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long fileBytes,
             long errorCount,
             String failure,
             boolean finished,

@@ -55,6 +55,7 @@ class FileVerifierTest {
             List.of(),
             0,
             0,
+            0,
             "",
             false,
             false,
