@@ -31,7 +31,6 @@ final class HistoryOracle implements AutoCloseable {
 
     private final long keyStride;
     private final DuckDBConnection database;
-    private final DuckDBAppender appender;
 
     /** The sample has the multiples of {@code keyStride}. */
     HistoryOracle(long keyStride) throws SQLException {
@@ -42,7 +41,6 @@ final class HistoryOracle implements AutoCloseable {
                     CREATE TABLE input (micros BIGINT, source_id BIGINT, snr DOUBLE);
                     CREATE VIEW detections AS SELECT make_timestamp(micros) AS ts, source_id, snr FROM input""");
         }
-        appender = database.createAppender("input");
     }
 
     boolean isSampled(long key) {
@@ -51,7 +49,7 @@ final class HistoryOracle implements AutoCloseable {
 
     synchronized void addRows(Batch rows) {
         long[] keys = rows.getLongs(HistorySource.KEY_COLUMN);
-        try {
+        try (DuckDBAppender appender = database.createAppender("input")) {
             for (int row = 0; row < rows.rowCount(); row++) {
                 if (isSampled(keys[row])) {
                     appender.beginRow()
@@ -67,7 +65,7 @@ final class HistoryOracle implements AutoCloseable {
     }
 
     synchronized Digest computeDigest(HistoryQuery query) throws SQLException {
-        appender.flush();
+
         Digest digest = Digest.EMPTY;
         try (Statement statement = database.createStatement();
                 ResultSet rows = statement.executeQuery(query.getSql())) {
@@ -90,7 +88,7 @@ final class HistoryOracle implements AutoCloseable {
 
     @Override
     public void close() throws SQLException {
-        appender.close();
+
         database.close();
     }
 }
