@@ -1,6 +1,5 @@
 package org.australis.catalog.placement;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +12,6 @@ import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.config.ClusterConfig;
 import org.australis.engine.plan.QueryPlan;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The live connections that placed queries use. Each carries a frame per boundary however many feeds share it, and a
@@ -37,15 +35,12 @@ final class NodeConnections {
 
     NodeConnections(ClusterConfig config, CatalogSnapshot snapshot) {
         groups = new QueryGroups(config);
-        Map<List<@Nullable Object>, ScanStreams> streamsByPredicate = new HashMap<>();
         for (QueryEntry query : snapshot.list(QueryEntry.KIND).stream()
                 .sorted(Comparator.comparingLong(QueryEntry::id))
                 .toList()) {
             if (!query.dropped()) {
                 List<ScanStreams> inputs = query.plan().scans().stream()
-                        .map(scan -> streamsByPredicate.computeIfAbsent(
-                                Arrays.asList(scan.table(), scan.streamPredicate()),
-                                _ -> ScanStreams.resolve(scan, snapshot)))
+                        .map(scan -> ScanStreams.resolve(scan, snapshot))
                         .toList();
                 addQuery(
                         query.maxDelayNanos(),

@@ -15,6 +15,7 @@ import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.VersionState;
 import org.australis.catalog.metadata.ViewEntry;
+import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.sql.QueryPlanner;
@@ -48,6 +49,20 @@ final class CatalogDraft implements SqlCatalog {
         return state;
     }
 
+    /** Returns a draft with the present content of this one, whose changes are discarded. */
+    CatalogDraft createPreview() {
+        CatalogDraft preview = new CatalogDraft(state);
+        preview.lastQueryId = lastQueryId;
+        return preview;
+    }
+
+    void requireUnusedName(String name) {
+        if (findTable(name) != null || findViewText(name) != null) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT, "a table or view named '" + name + "' already exists");
+        }
+    }
+
     long getNextQueryId() {
         return lastQueryId + 1;
     }
@@ -59,10 +74,11 @@ final class CatalogDraft implements SqlCatalog {
     <T> void putEntry(CatalogKind<T> kind, String name, T value) {
         Transaction change = Transaction.create();
         change.put(kind, name, value);
+        CatalogState nextState = Objects.requireNonNull(state.apply(change));
         if (state.getEntryVersion(kind, name) == 0) {
-            CatalogLimits.checkNewEntry(Objects.requireNonNull(state.apply(change)), kind, name);
+            CatalogLimits.checkNewEntry(nextState, kind, name);
         }
-        applyChange(kind, name, change);
+        recordChange(kind, name, change, nextState);
     }
 
     /** Puts an existing {@code version} in {@code nextState}. */
@@ -148,7 +164,11 @@ final class CatalogDraft implements SqlCatalog {
     }
 
     private void applyChange(CatalogKind<?> kind, String name, Transaction change) {
-        state = Objects.requireNonNull(state.apply(change));
+        recordChange(kind, name, change, Objects.requireNonNull(state.apply(change)));
+    }
+
+    private void recordChange(CatalogKind<?> kind, String name, Transaction change, CatalogState nextState) {
+        state = nextState;
         transaction.requireUnchanged(baseState, kind, name);
         transaction.puts().remove(kind.toKey(name));
         transaction.puts().putAll(change.puts());
