@@ -32,11 +32,16 @@ final class ReplicaFiles {
     /** A merge takes four times as long as one of the level below, which must not wait for it. */
     private static final int MAX_MERGE_COUNT = 3;
 
+    /** At one call per second, the scrub reads 85 GB in a day. */
+    private static final int SCRUB_PAGE_COUNT = 256;
+
     private final Environment environment;
     private final String directory;
     private final StoreFiles storeFiles;
     private final Map<FileId, ImmutableFile> savedFiles = new LinkedHashMap<>();
     private int runningMergeCount;
+    private long scrubbedPageCount;
+    private boolean isScrubbing;
     private boolean isClosed;
 
     ReplicaFiles(Environment environment, FragmentId id) {
@@ -108,6 +113,37 @@ final class ReplicaFiles {
         for (PendingMerge merge; runningMergeCount < MAX_MERGE_COUNT && (merge = storeFiles.pollMerge()) != null; ) {
             startMerge(merge, damageListener);
         }
+    }
+
+    /** Verifies the next pages of the saved files, so that damage is repaired while a peer still has none. {@link #poll} reports it. */
+    void scrubNextPages() {
+        if (isScrubbing || savedFiles.isEmpty()) {
+            return;
+        }
+        long firstPage = scrubbedPageCount;
+        for (ImmutableFile file : savedFiles.values()) {
+            long pageCount = Math.ceilDiv(file.getId().size(), ImmutableFile.PAGE_CONTENT_BYTES);
+            if (firstPage < pageCount) {
+                scrubPages(file, firstPage, (int) Math.min(SCRUB_PAGE_COUNT, pageCount - firstPage));
+                return;
+            }
+            firstPage -= pageCount;
+        }
+        scrubbedPageCount = 0;
+    }
+
+    private void scrubPages(ImmutableFile file, long firstPage, int pageCount) {
+        isScrubbing = true;
+        scrubbedPageCount += pageCount;
+        Futures.addCallbacks(
+                environment
+                        .scheduler()
+                        .runOnWorker(
+                                true,
+                                () -> file.readPages(
+                                        firstPage, pageCount, new byte[pageCount * ImmutableFile.PAGE_BYTES])),
+                _ -> isScrubbing = false,
+                _ -> isScrubbing = false);
     }
 
     private void startMerge(PendingMerge merge, Consumer<RuntimeException> damageListener) {

@@ -213,6 +213,7 @@ final class StageReplica implements MemoryGuard.Replica {
 
     void scrubOutput() {
         repairer.scrubOutput();
+        files.scrubNextPages();
     }
 
     void repeatCheckpointReport() {

@@ -156,7 +156,7 @@ public final class PipelineCompiler {
             case PlanNode.IntervalJoin join ->
                 join.limit() == null
                         ? IntervalJoinOperator.compile(join, options.storeFiles())
-                        : LookupJoinOperator.compile(join);
+                        : LookupJoinOperator.compile(join, options.storeFiles());
             case PlanNode.TemporalJoin join -> LookupJoinOperator.compile(join, options.storeFiles());
             case PlanNode.ReferenceJoin join -> ReferenceJoinOperator.compile(join, getReferenceTable(join.table()));
         };

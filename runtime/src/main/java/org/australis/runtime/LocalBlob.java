@@ -11,8 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.australis.core.io.BlobStorage;
+import org.australis.core.io.Clock;
 import org.australis.core.io.UnreadableDataException;
+import org.australis.core.storage.ImmutableFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,8 +30,13 @@ final class LocalBlob implements BlobStorage.Blob, BlobStorage.BlobWriter {
     /** A sync of more bytes at once would delay the syncs of the logs on the same file system. */
     private static final long MAX_DIRTY_BYTES = 32 << 20;
 
-    /** {@code spaceCheck} throws if the disk is nearly full. {@code releaseExecutor} deletes files, which blocks. */
-    record Context(Runnable spaceCheck, Executor releaseExecutor, Consumer<Throwable> failureHandler) {}
+    /** A read of a cached page takes a few microseconds, and one from a flash device about 100. */
+    private static final long MIN_UNCACHED_READ_NANOS = 30_000;
+
+    private static final int MIN_UNCACHED_READ_COUNT = 4;
+
+    /** {@code spaceCheck} gets the length of each append, and throws if the disk is nearly full. {@code releaseExecutor} deletes files, which blocks. */
+    record Context(IntConsumer spaceCheck, Clock clock, Executor releaseExecutor, Consumer<Throwable> failureHandler) {}
 
     private final Context context;
     private final Path privatePath;
@@ -37,6 +45,9 @@ final class LocalBlob implements BlobStorage.Blob, BlobStorage.BlobWriter {
     private long size;
     private long dirtyBytes;
     private volatile boolean isFinished;
+
+    /** One bit for each of the last reads of a page, which is set if it was slow. Threads may lose each other's updates. */
+    private int slowReadBits;
 
     // Guarded by this.
     private int pendingLinkCount;
@@ -62,7 +73,7 @@ final class LocalBlob implements BlobStorage.Blob, BlobStorage.BlobWriter {
 
     @Override
     public void append(byte[] bytes, int length) {
-        context.spaceCheck().run();
+        context.spaceCheck().accept(length);
         try {
             for (ByteBuffer buffer = ByteBuffer.wrap(bytes, 0, length); buffer.hasRemaining(); ) {
                 size += channel.write(buffer, size);
@@ -99,7 +110,12 @@ final class LocalBlob implements BlobStorage.Blob, BlobStorage.BlobWriter {
     @Override
     public void read(long position, byte[] target, int length) {
         try {
+            long startNanos = context.clock().monotonicNanos();
             OpenFile.readAt(channel, position, target, 0, length);
+            if (length <= ImmutableFile.PAGE_BYTES) {
+                slowReadBits = (slowReadBits << 1)
+                        | (context.clock().monotonicNanos() - startNanos >= MIN_UNCACHED_READ_NANOS ? 1 : 0);
+            }
         } catch (ClosedChannelException exception) {
             throw createClosedError(exception);
         } catch (IOException exception) {
@@ -107,6 +123,16 @@ final class LocalBlob implements BlobStorage.Blob, BlobStorage.BlobWriter {
         } finally {
             Reference.reachabilityFence(this);
         }
+    }
+
+    @Override
+    public boolean isUncached() {
+        return Integer.bitCount(slowReadBits) >= MIN_UNCACHED_READ_COUNT;
+    }
+
+    @Override
+    public void prefetch(long[] positions, int length) {
+        PageCache.loadPages(privatePath, positions, length);
     }
 
     /** After a failed sync the content is unknown, and a later sync would succeed. So it stops the process. */

@@ -17,11 +17,15 @@ final class LocalBlobStorage implements BlobStorage {
     /** Holds the private link of each open blob. It is not in the {@link FileTree}, and is deleted at the start. */
     static final String DIRECTORY = "open-files";
 
+    /** See {@link #reserveSpace}. */
+    private static final long MAX_UNCOLLECTED_BYTES = 1L << 30;
+
     private final BufferedFile.Context files;
     private final FileTree tree;
     private final UnaryOperator<String> pathNormalizer;
     private final LocalBlob.Context context;
     private final AtomicLong linkCount = new AtomicLong();
+    private final AtomicLong uncollectedBytes = new AtomicLong();
 
     LocalBlobStorage(
             BufferedFile.Context files,
@@ -32,8 +36,8 @@ final class LocalBlobStorage implements BlobStorage {
         this.files = files;
         this.tree = tree;
         this.pathNormalizer = pathNormalizer;
-        context =
-                new LocalBlob.Context(this::requireSpace, ThreadPools.createPool(name + "-release", 1), failureHandler);
+        context = new LocalBlob.Context(
+                this::reserveSpace, files.clock(), ThreadPools.createPool(name + "-release", 1), failureHandler);
         Directories.deleteRecursively(files.root().resolve(DIRECTORY));
     }
 
@@ -119,8 +123,17 @@ final class LocalBlobStorage implements BlobStorage {
         return directory.resolve(Long.toString(linkCount.incrementAndGet()));
     }
 
-    /** The last bytes of the disk are for the logs, whose queued writes cannot be refused any more. */
-    private void requireSpace() {
+    /**
+     * The last bytes of the disk are for the logs, whose queued writes cannot be refused any more. New blobs replace old ones, which only a full
+     * collection frees, and the heap may not need one for days. So it requests one, as the JDK does for direct buffers.
+     */
+    private void reserveSpace(int byteCount) {
+        long maxUncollectedBytes = Math.clamp(
+                files.queue().getUsableBytes() / 4, BufferedFile.SYNCHRONOUS_BELOW_BYTES / 4, MAX_UNCOLLECTED_BYTES);
+        if (uncollectedBytes.addAndGet(byteCount) > maxUncollectedBytes
+                && uncollectedBytes.getAndSet(0) > maxUncollectedBytes) {
+            context.releaseExecutor().execute(System::gc);
+        }
         if (files.isNearlyFull(0)) {
             throw new UncheckedIOException(
                     "the disk of " + files.root() + " has fewer than " + BufferedFile.SYNCHRONOUS_BELOW_BYTES

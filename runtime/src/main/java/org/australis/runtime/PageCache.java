@@ -13,30 +13,45 @@ import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Removes files from Linux's page cache, for which the JDK has no method. See journal/bulk-commit.md. */
+/** Removes files from, and loads them into, Linux's page cache, for which the JDK has no method. See journal/bulk-commit.md. */
 final class PageCache {
     private static final Logger LOG = LoggerFactory.getLogger(PageCache.class);
     private static final int O_RDONLY = 0;
+    private static final int POSIX_FADV_WILLNEED = 3;
     private static final int POSIX_FADV_DONTNEED = 4;
 
     private PageCache() {}
 
     /** Frees the clean pages of the first {@code length} bytes. It blocks. It does nothing for a missing file, or on another system. */
     static void evictPages(Path path, long length) {
-        if (length <= 0 || !System.getProperty("os.name", "").equals("Linux")) {
+        if (length > 0) {
+            adviseRanges(path, new long[] {0}, length, POSIX_FADV_DONTNEED);
+        }
+    }
+
+    /** Starts to read {@code length} bytes at each of {@code positions}, so that the device works on all of them at once. */
+    static void loadPages(Path path, long[] positions, int length) {
+        adviseRanges(path, positions, length, POSIX_FADV_WILLNEED);
+    }
+
+    private static void adviseRanges(Path path, long[] positions, long length, int advice) {
+        if (!System.getProperty("os.name", "").equals("Linux")) {
             return;
         }
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = (int) Libc.OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY);
             if (descriptor >= 0) {
-                int errorNumber = (int) Libc.POSIX_FADVISE.invokeExact(descriptor, 0L, length, POSIX_FADV_DONTNEED);
+                int errorNumber = 0;
+                for (int index = 0; index < positions.length && errorNumber == 0; index++) {
+                    errorNumber = (int) Libc.POSIX_FADVISE.invokeExact(descriptor, positions[index], length, advice);
+                }
                 int _ = (int) Libc.CLOSE.invokeExact(descriptor);
                 if (errorNumber != 0) {
                     LOG.debug("posix_fadvise failed for {} with error {}", path, errorNumber);
                 }
             }
         } catch (Throwable error) {
-            LOG.warn("Cannot remove {} from the page cache: {}", path, error.toString());
+            LOG.warn("Cannot advise the page cache about {}: {}", path, error.toString());
         }
     }
 

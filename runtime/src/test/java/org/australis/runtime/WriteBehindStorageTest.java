@@ -62,6 +62,26 @@ class WriteBehindStorageTest {
     }
 
     @Test
+    void unreachableBlobsAreFreedWhileOthersAreWritten() throws IOException {
+        disk.setUsableBytes(300 * MEBIBYTE);
+        storage.close();
+        storage = openStorage();
+        byte[] content = new byte[MEBIBYTE];
+        for (int index = 0; index < 100; index++) {
+            storage.getBlobStorage().createBlob().append(content, content.length);
+        }
+
+        while (Files.exists(root.resolve(LocalBlobStorage.DIRECTORY).resolve("1"))) {
+            LockSupport.parkNanos(1_000_000);
+        }
+        disk.setUsableBytes(200 * MEBIBYTE);
+        storage.close();
+        storage = openStorage();
+        assertThatThrownBy(() -> storage.getBlobStorage().createBlob().append(content, 1))
+                .hasMessageContaining("fewer than 268435456 free bytes");
+    }
+
+    @Test
     void blobGetsAPathAgainAfterItsDeletionAndSurvivesARestart() throws Exception {
         byte[] content = new byte[MEBIBYTE];
         new Random(1).nextBytes(content);

@@ -104,6 +104,21 @@ class DiskStateTest {
     }
 
     @Test
+    void scrubFindsDamageThatNoStepReads() {
+        startQuery(3, 1);
+        sendRows(60, false);
+        script.world.runFor(15 * SECOND);
+        SimulatedDisk disk = getReplica(0).getDisk();
+        String path = listStateFiles(disk).getLast();
+
+        disk.corruptFile(path, ImmutableFile.PAGE_BYTES + 1);
+        script.world.runUntil(() -> !listStateFiles(disk).contains(path), 60 * SECOND);
+        sendRows(15, false);
+
+        assertContinuesAlone(0);
+    }
+
+    @Test
     void replicaWithADamagedFileCopiesItsPeer() {
         startQuery(3, 1);
         sendRows(60, false);

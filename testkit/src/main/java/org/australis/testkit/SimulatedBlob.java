@@ -2,7 +2,9 @@ package org.australis.testkit;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
 import org.australis.core.io.BlobStorage;
 
 /** A blob of a {@link SimulatedDisk}. It answers at once, and counts towards the capacity only while it has a path. */
@@ -46,6 +48,17 @@ final class SimulatedBlob implements BlobStorage.Blob, BlobStorage.BlobWriter {
     public void read(long position, byte[] target, int length) {
         readListener.accept(length);
         requireOpen().read(position, target, 0, length);
+    }
+
+    /** Half of the files seem uncached, so both paths of a reader run. */
+    @Override
+    public boolean isUncached() {
+        return content.size() % 32 < 16;
+    }
+
+    @Override
+    public void prefetch(long[] positions, int length) {
+        LongStream.of(positions).forEach(position -> Objects.checkIndex(position, content.size()));
     }
 
     @Override

@@ -12,6 +12,14 @@ public interface BlobStorage {
         /** Reads exactly {@code length} bytes to the start of {@code target}. */
         void read(long position, byte[] target, int length);
 
+        /** Returns whether several recent reads have waited for the device, so that {@link #prefetch} is worth its cost. */
+        default boolean isUncached() {
+            return false;
+        }
+
+        /** Hints that {@code length} bytes at each of {@code positions} will be read soon. */
+        default void prefetch(long[] positions, int length) {}
+
         /** Makes the content durable. */
         void sync();
 

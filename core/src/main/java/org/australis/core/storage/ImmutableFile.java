@@ -5,6 +5,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.australis.core.AustralisException;
 import org.australis.core.io.BlobStorage;
@@ -127,6 +128,16 @@ public final class ImmutableFile {
             contentLength += pageLength;
         }
         return contentLength;
+    }
+
+    /** Returns whether recent reads have waited for the device, so that {@link #prefetchPages} is worth its cost. */
+    public boolean isUncached() {
+        return blob.isUncached();
+    }
+
+    /** Hints that the pages will be read soon, so that the device reads them in parallel. */
+    public void prefetchPages(long[] pages) {
+        blob.prefetch(LongStream.of(pages).map(page -> (page + 1) * PAGE_BYTES).toArray(), PAGE_BYTES);
     }
 
     /** Returns a range of the content. It throws CORRUPT for a damaged page. */

@@ -39,14 +39,14 @@ public final class LookupJoinOperator implements Operator {
     }
 
     /** Compiles the node's expressions once for all the operators that the result creates. */
-    public static Supplier<Operator> compile(PlanNode.IntervalJoin node) {
+    public static Supplier<Operator> compile(PlanNode.IntervalJoin node, @Nullable StoreFiles files) {
         JoinCondition condition = JoinCondition.compile(
                 node.left().schema(), node.leftKeys(), node.right().schema(), node.rightKeys(), node.condition());
         Program program = new Program(
                 LookupMatcher.Program.compile(node, node.type(), node.leftKeys(), condition, node.limit()),
                 node.leftTime().index(),
                 node.computeProbeDelay());
-        return () -> new LookupJoinOperator(program, new IntervalLookupSide(node));
+        return () -> new LookupJoinOperator(program, new IntervalLookupSide(node, files));
     }
 
     /** Compiles the node's expressions once for all the operators that the result creates. */

@@ -1,7 +1,9 @@
 package org.australis.engine.store;
 
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.australis.core.storage.ImmutableFile;
+import org.australis.core.time.Timestamps;
 
 /** Makes one block of a {@link Run} at a time available as {@code bytes[start, end)}. A zero instead of an entry ends the block early. */
 final class BlockReader {
@@ -23,6 +25,7 @@ final class BlockReader {
     private long lastHash = Long.MIN_VALUE;
 
     private int lastBlock;
+    private boolean hasPrefetched;
 
     BlockReader(Run run, int readAheadPageCount) {
         this.run = run;
@@ -61,6 +64,21 @@ final class BlockReader {
         lastBlock = index.findBlock(hash, to, Math.clamp(lastBlock + distance, 0, blockCount - 1));
         lastHash = hash;
         return lastBlock;
+    }
+
+    /** Returns whether to call {@link #prefetchBlocks}, which it does not after that call. */
+    boolean shouldPrefetch() {
+        return !hasPrefetched && run.file != null && run.file.isUncached();
+    }
+
+    /** Starts to read the first page of each of the ascending {@code hashes} that the run may have. */
+    void prefetchBlocks(LongStream hashes) {
+        hasPrefetched = true;
+        Objects.requireNonNull(run.file)
+                .prefetchPages(hashes.filter(index::mayContain)
+                        .map(hash ->
+                                index.getPosition(findBlock(hash, Timestamps.END)) / ImmutableFile.PAGE_CONTENT_BYTES)
+                        .toArray());
     }
 
     /** Returns an entry of the loaded block that is shortly before the first one with {@code hash}, or its first entry. */

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -165,7 +166,11 @@ public final class HistoryReader {
                 break;
             }
             if (run.summary.minTime() < to && run.loadIndex().mayContain(hash)) {
-                scanRun(getBlockReader(index), hash, row);
+                BlockReader reader = getBlockReader(index);
+                if (reader.shouldPrefetch()) {
+                    reader.prefetchBlocks(IntStream.range(key, getKeyCount()).mapToLong(this::getHash));
+                }
+                scanRun(reader, hash, row);
             }
         }
         return entryOffsets.size() - previousEntryCount;

@@ -219,7 +219,7 @@ class JoinOperatorTest {
                                 .limit(limit.count())));
             }
             Batch actual = OperatorHarness.verifyContract(
-                    LookupJoinOperator.compile(node), seed, TestRow.toBatch(SCHEMA, left), right);
+                    LookupJoinOperator.compile(node, null), seed, TestRow.toBatch(SCHEMA, left), right);
             OperatorHarness.assertSameRows(actual, TestRow.toBatch(node.schema(), expected));
         }
     }

@@ -30,6 +30,7 @@ import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.OrderedCall;
+import org.australis.engine.plan.PairLimit;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.RowFrame;
 import org.australis.engine.plan.ScalarFunction;
@@ -99,7 +100,7 @@ class StoredOperatorTest {
         JoinType type = JoinType.values()[seed % JoinType.values().length];
         long[] bounds = new long[][] {{-200, -1}, {-60, 40}, {-150, 0}, {-300, -100}, {-30, 90}}[seed % 5];
         List<Integer> keys = seed % 3 == 0 ? List.of(RandomRows.INT) : selectManyKeys(seed);
-        TimeColumn time = new TimeColumn(RandomRows.TIME, seed / 14 * 9 * TICK);
+        TimeColumn time = new TimeColumn(RandomRows.TIME, seed < 14 ? 0 : 9 * TICK);
         Expression condition = new Expression.Call(
                 ScalarFunction.LESS,
                 Stream.of(0, RandomRows.SCHEMA.size())
@@ -107,6 +108,10 @@ class StoredOperatorTest {
                                 new Expression.ColumnReference(offset + RandomRows.MEASUREMENT, DataType.DOUBLE))
                         .toList(),
                 DataType.BOOLEAN);
+        Expression rightTime = new Expression.ColumnReference(RandomRows.SCHEMA.size(), DataType.TIMESTAMP);
+        PairLimit limit = (type == JoinType.INNER || type == JoinType.LEFT) && seed % 7 < 3
+                ? new PairLimit(List.of(new PairLimit.Term(rightTime, true, false)), 2)
+                : null;
         PlanNode right = seed % 8 == 0 ? RandomRows.INPUT : new PlanNode.Input(1, RandomRows.SCHEMA);
         verifyPlan(
                 new PlanNode.IntervalJoin(
@@ -119,7 +124,8 @@ class StoredOperatorTest {
                         time,
                         bounds[0] * TICK,
                         bounds[1] * TICK,
-                        condition),
+                        condition,
+                        limit),
                 seed,
                 seed % 3 == 0 ? 12 : 4,
                 time.maxOffset());
@@ -196,7 +202,11 @@ class StoredOperatorTest {
     private static void verifyPlan(PlanNode plan, int seed, int rowsPerTick, long maxOffset) {
         Random random = new Random(seed);
         Batch input = generateInput(seed, rowsPerTick * TICK_COUNT, maxOffset);
-        TestFiles disk = new TestFiles(seed % 4 == 3 ? 20_000 : 4000);
+        TestFiles disk = new TestFiles(
+                plan instanceof PlanNode.IntervalJoin join && join.limit() != null
+                        ? 1 << 20
+                        : seed % 4 == 3 ? 20_000 : 4000,
+                seed % 4 == 3 ? 5000 : 1000);
         PipelineFactory factory = compilePlan(plan, disk.files);
         Pipeline expected = compilePlan(plan, null).create();
         Pipeline actual = factory.create();

@@ -21,7 +21,13 @@ final class TestFiles {
     int mergeCount;
 
     TestFiles(long quotaBytes) {
-        files = new StoreFiles(environment.storage().getBlobStorage(), new Capacities(1, 1, 1, 1, 1, 8 * quotaBytes));
+        this(quotaBytes, quotaBytes / 4);
+    }
+
+    TestFiles(long quotaBytes, long maxHeapStateBytes) {
+        files = new StoreFiles(
+                environment.storage().getBlobStorage(),
+                new Capacities(1, 1, 1, 1, 1, 8 * quotaBytes, maxHeapStateBytes));
     }
 
     void runMerges(Random random) {
