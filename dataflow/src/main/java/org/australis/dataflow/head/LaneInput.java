@@ -1,6 +1,8 @@
 package org.australis.dataflow.head;
 
+import org.australis.core.time.Span;
 import org.australis.ingest.log.StreamSet;
+import org.jspecify.annotations.Nullable;
 
 /** What the lane rule knows about the streams of a query. */
 interface LaneInput {
@@ -26,6 +28,11 @@ interface LaneInput {
     /** Returns whether the stable lane is the root of a tree, which reads no input. */
     default boolean hasFixedRoot() {
         return false;
+    }
+
+    /** See {@link LaneHooks#getColdSpan}. */
+    default @Nullable Span getColdSpan() {
+        return null;
     }
 
     /** Returns the coverage from {@code from} until it changes, or until {@code limit}. */

@@ -52,6 +52,7 @@ public final class Demo {
                 Boundaries.ALIGNED,
                 cluster,
                 SkyWatchWorkload.listQueries(REGION_COUNT, QUERY_NAMES),
+                RunOptions.SubscriberRegions.MAIN,
                 Duration.ZERO,
                 WARMUP,
                 SPLIT_DURATION,
