@@ -39,6 +39,7 @@ class LookbackTest {
     private int skippedCount;
     private long nonEmptyCutCount;
     private long dividedStepCount;
+    private long diskRunCount;
 
     LookbackTest() throws IOException {}
 
@@ -54,12 +55,13 @@ class LookbackTest {
             verifyQuery(CLUSTER_SELECT, seed, LongUnaryOperator.identity());
         }
         System.out.printf(
-                "%d random queries and the listed ones: %d failed, %d skipped, %d cuts with rows, %d divided steps%n",
-                QUERY_COUNT, failures.size(), skippedCount, nonEmptyCutCount, dividedStepCount);
+                "%d random queries and the listed ones: %d failed, %d skipped, %d cuts with rows, %d divided steps, %d runs with files%n",
+                QUERY_COUNT, failures.size(), skippedCount, nonEmptyCutCount, dividedStepCount, diskRunCount);
         assertThat(failures).isEmpty();
         assertThat(skippedCount).isLessThanOrEqualTo(1 + QUERY_COUNT / 100);
         assertThat(nonEmptyCutCount).isGreaterThan(10L * QUERY_COUNT);
         assertThat(dividedStepCount).isGreaterThan(QUERY_COUNT);
+        assertThat(diskRunCount).isGreaterThan(QUERY_COUNT / 4);
         assertThat(operatorClasses).containsExactlyInAnyOrder(PlanNode.class.getPermittedSubclasses());
     }
 
@@ -86,6 +88,7 @@ class LookbackTest {
             verifier.verifyPlan();
             nonEmptyCutCount += verifier.getNonEmptyCutCount();
             dividedStepCount += verifier.getDividedStepCount();
+            diskRunCount += verifier.getDiskRunCount();
             plan.scans().forEach(scan -> recordOperators(scan.root()));
             plan.stages().forEach(stage -> recordOperators(stage.root()));
         } catch (AssertionError | RuntimeException failure) {

@@ -23,7 +23,7 @@ import org.australis.engine.PipelineOptions;
 import org.australis.engine.PortBatch;
 import org.australis.engine.plan.QueryPlan;
 
-/** Compares each partition of each step of one plan with a run that starts one lookback before a cut, and with a chunked run. */
+/** Compares each partition of each step of one plan with a run that starts one lookback before a cut, with a chunked run, and with a {@link DiskRun}. */
 final class RestartVerifier {
     private static final int CUT_COUNT = 12;
     private static final long MEMORY_QUOTA_BYTES = 60L << 20;
@@ -36,6 +36,7 @@ final class RestartVerifier {
     private final SplittableRandom random;
     private final LongUnaryOperator lookbackMapper;
     private int nonEmptyCutCount;
+    private int diskRunCount;
     private final AtomicInteger dividedStepCount = new AtomicInteger();
 
     /** {@code lookbackMapper} maps each finite planned lookback to the one under test. */
@@ -62,6 +63,11 @@ final class RestartVerifier {
     /** Returns how many cuts had input before their warm-up and output after them. */
     int getNonEmptyCutCount() {
         return nonEmptyCutCount;
+    }
+
+    /** Returns how many partitions have had state in files. */
+    int getDiskRunCount() {
+        return diskRunCount;
     }
 
     /** Returns how many calls of {@link Pipeline#runStep} stopped before their limit. */
@@ -92,6 +98,9 @@ final class RestartVerifier {
             IntStream.range(0, inputs.size()).forEach(port -> pipeline.accept(port, inputs.get(port)));
             Batch output = pipeline.advance(Timestamps.END);
             verifyRows(id, runInChunks(step, inputs, start), output, "in chunks");
+            DiskRun diskRun = new DiskRun(step.root(), options, RowHash.computeDigest(output));
+            verifyRows(id, diskRun.computeOutput(inputs), output, "with state on disk");
+            diskRunCount += diskRun.hasUsedFiles() ? 1 : 0;
             for (int cutIndex = 0; cutIndex < CUT_COUNT; cutIndex++) {
                 verifyCut(id, factory, inputs, output, start, Math.max(start, drawCut(step, inputs, output)));
             }

@@ -53,7 +53,7 @@ final class StoredFrames {
                         node.time().index(),
                         StoreLayout.ALL_ENTRIES,
                         node.preceding()),
-                StoreFiles.allowsFiles(node.preceding()) ? files : null);
+                StoreFiles.selectForLookback(files, node.preceding()));
         quotaBytes = files == null ? Long.MAX_VALUE : files.getQuotaBytes();
         maxCacheBytes = quotaBytes / 8;
         // The rows of a step's frames are not counted, so they must be few beside the quota.

@@ -46,8 +46,8 @@ final class StoredRows {
                         -1,
                         StoreLayout.ALL_ENTRIES,
                         retention),
-                !keys.isEmpty() && !keys.contains(chunkBuilder.getTimeColumn()) && StoreFiles.allowsFiles(retention)
-                        ? files
+                !keys.isEmpty() && !keys.contains(chunkBuilder.getTimeColumn())
+                        ? StoreFiles.selectForLookback(files, retention)
                         : null);
     }
 

@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class StoreFiles {
 
     /** Shorter lookbacks have state that soon expires, at rates that need the heap. */
-    private static final long MIN_LOOKBACK = 120 * Timestamps.SECOND;
+    private static final long MAX_HEAP_LOOKBACK = 120 * Timestamps.SECOND;
 
     private final BlobStorage storage;
     private final long quotaBytes;
+    private final long maxHeapLookback;
     private final long maxHeapStateBytes;
     private final Map<ImmutableFile, Boolean> openFiles = new WeakHashMap<>();
     private final List<PendingMerge> requestedMerges = new ArrayList<>();
@@ -34,14 +35,19 @@ public final class StoreFiles {
     private boolean isClosed;
 
     public StoreFiles(BlobStorage storage, Capacities capacities) {
+        this(storage, capacities, MAX_HEAP_LOOKBACK);
+    }
+
+    public StoreFiles(BlobStorage storage, Capacities capacities, long maxHeapLookback) {
+        this.maxHeapLookback = maxHeapLookback;
         this.storage = storage;
         quotaBytes = capacities.getFragmentQuotaBytes();
         maxHeapStateBytes = capacities.maxHeapStateBytes();
     }
 
-    /** Returns whether an operator whose rows are needed for {@code lookback} may keep them in files. */
-    public static boolean allowsFiles(long lookback) {
-        return lookback > MIN_LOOKBACK;
+    /** Returns {@code files} if an operator whose rows are needed for {@code lookback} may keep them there, and else null. */
+    public static @Nullable StoreFiles selectForLookback(@Nullable StoreFiles files, long lookback) {
+        return files != null && lookback > files.maxHeapLookback ? files : null;
     }
 
     /** Returns the result of {@code restorer}, which may restore pipelines whose checkpoints list {@code files}. Calls must not overlap. */

@@ -44,7 +44,7 @@ public final class ThrottleOperator implements Operator {
                                 -1,
                                 1,
                                 node.holdOff()),
-                        StoreFiles.allowsFiles(node.holdOff()) ? files : null));
+                        StoreFiles.selectForLookback(files, node.holdOff())));
     }
 
     private ThrottleOperator(PlanNode.Throttle node, long queryStart, KeyedStore store) {
