@@ -1,6 +1,6 @@
 # K23: memory has no overall bound
 
-Status: the quotas share one budget. Two kinds of query still fail at their quota.
+Status: the quotas share one budget. Keyed state [moves to disk](../sorted-runs.md). The rows of one timestamp, windows and sessions still fail at their quota.
 
 **Found** in the journal ([memory-quotas](../memory-quotas.md), [request-memory](../request-memory.md)), and reproduced by the SQL tester, a model.
 
@@ -18,19 +18,19 @@ Status: the quotas share one budget. Two kinds of query still fail at their quot
 | One reference table of 4 MiB, or several | They are counted; see [N351](N351-reference-table-memory.md). | `DataLimitTest.referenceTablesAreLimitedInEncodedSizeAndInMemory` |
 | Indexes of reference tables for range conditions and `ORDER BY` | They are counted, with 12 bytes per row. | The same |
 | Input rows of one timestamp | Beyond an eighth of the heap, the query fails alone (`StepMemory`). Passing them to the operators in parts was rejected: a step reads its input before it runs on another thread, and holds it to repeat itself. | `DataLimitTest.inputOfOneTimestampHasAtMostAnEighthOfTheHeap`, `WideRowStepTest` |
+| `LAG` and `ROWS` kept every key on the heap | Their state moves to files. | `DiskStateTest.stateOfGrowingKeysExceedsTheMemoryQuota` |
 | 65,536 streams | None was needed any more. | `StreamLimitTest` |
 | Caches of idle tables | They expire. | `NodeMemoryTest.idleTablesReleaseTheirCaches` |
 | The sum of the quotas; the memory of each feed, table and checkpoint; steps that wait | They share two thirds of the heap; see [heap-budget](../heap-budget.md). | `HeapAccountingTest`, `SharedHeapTest`, `MemoryBudgetTest`, `WorkerSlotsTest` |
 | An exception or an endless loop in the timer that enforces the quotas ended the node, and many discards took quadratic time | The replica restarts from its checkpoint. Each fragment is measured once, and once more per discard. | `MemoryGuardTest` |
 | A redo exceeds a quota that the live run met | A step whose input could fill the quota is repeatable. `StateGrowth` is an estimate, not a proof. | `StepSizeTest.tablesOfTheTimestampsOfABacklogMayExceedTheQuota` |
 
-**Open parts.** In both, the query fails alone with an error that names the quota. A fix needs operator state and step input on disk, with forks and checkpoints.
+**Open parts.** The query fails alone with an error that names the quota. A fix needs step input, panes and sessions on disk.
 
 - The rows of one timestamp are one step, whatever their size up to that quota. Dividing them was rejected, as above.
-- `LAG` and `ROWS` keep every key until the quota fails the query. The planner cannot know that keys are bounded, and a refusal would
-  break documented queries.
+- The groups of a window and the open sessions are on the heap.
 
-**Test.** `NodeMemoryTest.queryWhoseKeysGrowWithoutBoundIsRefusedOrKeepsRunning` and `WideRowStepTest.rowsOfOneTimestampAreReadInBoundedMemory` are expected to fail.
+**Test.** `WideRowStepTest.rowsOfOneTimestampAreReadInBoundedMemory` is expected to fail.
 
 ## Requests over many streams on a busy machine
 
