@@ -146,6 +146,13 @@ public final class FragmentHost {
         endpoint.rpc()
                 .register(
                         OpenSessions.LIST_OPEN_SESSIONS, id -> CompletableFuture.completedFuture(listOpenSessions(id)));
+        endpoint.rpc()
+                .register(
+                        LastUpdate.FIND_LAST_UPDATE,
+                        request -> LastUpdate.findUpdate(
+                                findReplica(new FragmentId(request.queryId(), request.stage(), 0)),
+                                request,
+                                scheduler));
         catalog.addListener(_ -> applyCatalog(catalog.getSnapshot()));
         applyCatalog(catalog.getSnapshot());
         frontiers.synchronizeCatalog(catalog);

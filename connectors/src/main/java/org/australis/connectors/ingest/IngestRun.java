@@ -37,6 +37,10 @@ final class IngestRun implements AutoCloseable {
     private static final long OUTCOME_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
     private static final long ADMISSION_TIMEOUT_NANOS = Timestamps.SECOND;
     private static final long SEGMENT_BYTES = 512 << 10;
+
+    /** Each boundary syncs up to two state files, so a backlog gets several segments per boundary. */
+    private static final long BOUNDARY_INTERVAL_BYTES = Math.clamp(RowSorter.MAX_BYTES / 64, SEGMENT_BYTES, 8 << 20);
+
     private static final long MAX_UNDECLARED_GAP_NANOS = 60 * Timestamps.SECOND;
 
     private final IngestContext context;
@@ -91,7 +95,10 @@ final class IngestRun implements AutoCloseable {
         layout = InputLayout.fromOptions(table, options.layoutOptions());
         continuity = new Continuity(
                 options.mode(), options.continuity(), options.boundaries().findMaxDisorder(layout), cursor);
-        heldRows = new HeldRows(continuity, rows -> progress.storeRejectedRows(rows, "a correction lacks held rows"));
+        heldRows = new HeldRows(
+                context.target().getTable(),
+                continuity,
+                rows -> progress.storeRejectedRows(rows, "a correction lacks held rows"));
         cutter = new SegmentCutter(table, continuity, options.continuity().skipsCommittedSpans(), options.mode());
         acquirer = new StreamAcquirer(context, options, recovery, cutter, heldRows, continuity, captureRecovery);
         spool = new RunSpool(context, options, directory, cursor, continuity, progress, recovery::reportHole);
@@ -224,7 +231,7 @@ final class IngestRun implements AutoCloseable {
         while (!hasEnded || sentBoundary < completeTime) {
             long pacedTime = computePacedTime(completeTime);
             long timeoutNanos = sendDeadlineNanos - System.nanoTime();
-            if (timeoutNanos <= 0 || heldRows.ownRows.getHeldBytes() - heldBytesAfterSend >= SEGMENT_BYTES) {
+            if (timeoutNanos <= 0 || heldRows.ownRows.getHeldBytes() - heldBytesAfterSend >= BOUNDARY_INTERVAL_BYTES) {
                 sendDeadlineNanos = System.nanoTime() + BOUNDARY_INTERVAL_NANOS;
                 long boundary = Math.min(completeTime, pacedTime);
                 InputCursor cursor = spool.getDurableCursor();

@@ -2,10 +2,13 @@ package org.australis.sql.stage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.plan.UpsertLog;
 import org.australis.sql.physical.OperatorTree;
 import org.australis.sql.statement.PlannerOptions;
 
@@ -32,13 +35,28 @@ public final class StagePlanner {
             PlanNode merge = new PlanNode.Input(0, tree.root().schema());
             planner.stages.add(new QueryPlan.Stage(List.of(last), merge, 1, 0, List.of()));
         }
+        UpsertLog log = tree.upsertLog();
+        if (log != null) {
+            QueryPlan.Stage stage = planner.stages.removeLast();
+            planner.stages.add(new QueryPlan.Stage(
+                    stage.inputs(),
+                    new PlanNode.UpdateIndex(
+                            stage.root(),
+                            log.keyColumns(),
+                            Objects.requireNonNullElse(options.stateTtl(), Timestamps.END)),
+                    1,
+                    Timestamps.END,
+                    stage.outputKeys()));
+        }
         return new QueryPlan(
                 schema,
                 List.copyOf(planner.scans),
                 List.copyOf(planner.stages),
                 tree.referenceTables(),
                 start.computeStartLookback(),
-                start.computeStartDuration());
+                start.computeStartDuration(),
+                options.stateTtl(),
+                tree.upsertLog());
     }
 
     /** Adds the scan or stage that ends in {@code node}, after everything that it reads. */
