@@ -33,7 +33,7 @@ final class UpdateIndexOperator implements Operator {
                                 -1,
                                 1,
                                 node.stateTtl()),
-                        StoreFiles.allowsFiles(node.stateTtl()) ? files : null));
+                        StoreFiles.selectForLookback(files, node.stateTtl())));
     }
 
     private UpdateIndexOperator(PlanNode.UpdateIndex node, KeyedStore store) {

@@ -118,7 +118,7 @@ final class RunningGroups {
             Schema schema, int keyColumnCount, long retention, @Nullable StoreFiles files) {
         return new KeyedStore(
                 new StoreLayout(StoreLayout.listTypes(schema), listLeadingColumns(keyColumnCount), -1, 1, retention),
-                StoreFiles.allowsFiles(retention) ? files : null);
+                StoreFiles.selectForLookback(files, retention));
     }
 
     /** Reads the entry of each of {@code keys}. A hot key is in many rows, so this is cheaper than a read of the rows. */

@@ -47,7 +47,7 @@ public final class RunningTopNOperator implements Operator {
                                 -1,
                                 node.limit(),
                                 node.stateTtl()),
-                        StoreFiles.allowsFiles(node.stateTtl()) ? files : null));
+                        StoreFiles.selectForLookback(files, node.stateTtl())));
     }
 
     private RunningTopNOperator(PlanNode.RunningTopN node, long queryStart, KeyedStore entries) {
