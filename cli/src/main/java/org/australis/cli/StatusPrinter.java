@@ -50,6 +50,18 @@ final class StatusPrinter {
             output.println();
             printQueries(status.queries());
         }
+        printDeprioritizedQueries(status.queries());
+    }
+
+    private void printDeprioritizedQueries(List<ClusterStatus.QueryStatus> queries) {
+        for (ClusterStatus.QueryStatus query : queries) {
+            query.fragments().stream()
+                    .filter(fragment -> fragment.cost().deprioritized())
+                    .map(fragment -> query.name() + " runs last on the saturated node " + fragment.node()
+                            + ", where it uses " + fragment.cost().queryCores() + " cores")
+                    .distinct()
+                    .forEach(output::println);
+        }
     }
 
     void printQueryDetails(ClusterStatus status) {
@@ -73,6 +85,7 @@ final class StatusPrinter {
                         .flatMap(query -> query.fragments().stream())
                         .map(StatusPrinter::formatFragment)
                         .toList());
+        printDeprioritizedQueries(status.queries());
     }
 
     /** Prints nothing if no expression of {@code query} has failed. */

@@ -103,6 +103,7 @@ public final class FragmentHost {
                 consumerCheckpoints,
                 readerLeases,
                 resources.largeOutputSlots(),
+resources.shares(),
                 new StateCopyQueue(endpoint.environment()),
                 fileTransfer);
         inputServer = new InputServer(endpoint, partitions, this::listTableStreams, this::recordInputCheckpoint);
@@ -136,7 +137,11 @@ public final class FragmentHost {
         fallbackHeads.start();
         Futures.addCallbacks(
                 inputServer.awaitFirstSubscription(), firstScan::complete, firstScan::completeExceptionally);
-        LoadMeter meter = new LoadMeter(endpoint.environment().clock());
+        LoadMeter meter = new LoadMeter(
+                endpoint.environment().clock(),
+                resources.shares(),
+                Objects.requireNonNullElse(
+                        endpoint.config().getNode(endpoint.name()).cores(), scheduler.getCoreCount()));
         endpoint.rpc()
                 .register(
                         MeasuredLoad.MEASURE_LOAD,

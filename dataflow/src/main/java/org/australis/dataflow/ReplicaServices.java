@@ -1,5 +1,6 @@
 package org.australis.dataflow;
 
+import org.australis.dataflow.step.CpuShares;
 import org.australis.dataflow.step.WorkerSlots;
 import org.australis.transport.Endpoint;
 import org.australis.transport.file.FileTransfer;
@@ -13,5 +14,6 @@ record ReplicaServices(
         ConsumerCheckpoints consumerCheckpoints,
         ReaderLeases readerLeases,
         WorkerSlots largeStepSlots,
+CpuShares shares,
         StateCopyQueue stateCopies,
         FileTransfer fileTransfer) {}

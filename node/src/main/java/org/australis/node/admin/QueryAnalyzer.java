@@ -27,7 +27,8 @@ record QueryAnalyzer(Function<String, CompletableFuture<List<FragmentStatus>>> s
             "compute_ms",
             "state_bytes",
             "latency_ms",
-            "state_file_bytes");
+            "query_cores",
+            "priority", "state_file_bytes");
 
     CompletableFuture<StatementResult> analyzeQuery(QueryEntry query) {
         Map<String, CompletableFuture<List<FragmentStatus>>> reportsByNode = new HashMap<>();
@@ -60,8 +61,9 @@ record QueryAnalyzer(Function<String, CompletableFuture<List<FragmentStatus>>> s
                         Optional.ofNullable(status.cost().latencyNanos())
                                 .map(nanos -> Long.toString(nanos / Timestamps.MILLISECOND))
                                 .orElse(""),
-                        status.fileBytes()))
-                .orElseGet(() -> Stream.of("unknown", "", "", "", "", ""));
+                        status.cost().queryCores(),
+                        status.cost().deprioritized() ? "low" : "normal", status.fileBytes()))
+                .orElseGet(() -> Stream.of("unknown", "", "", "", "", "", "", ""));
         return Stream.concat(Stream.of(id.stage() + 1, id.partition() + 1, node), figures)
                 .map(String::valueOf)
                 .toList();
