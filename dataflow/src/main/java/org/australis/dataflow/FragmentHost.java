@@ -103,7 +103,7 @@ public final class FragmentHost {
                 consumerCheckpoints,
                 readerLeases,
                 resources.largeOutputSlots(),
-resources.shares(),
+                resources.shares(),
                 new StateCopyQueue(endpoint.environment()),
                 fileTransfer);
         inputServer = new InputServer(endpoint, partitions, this::listTableStreams, this::recordInputCheckpoint);

@@ -14,6 +14,6 @@ record ReplicaServices(
         ConsumerCheckpoints consumerCheckpoints,
         ReaderLeases readerLeases,
         WorkerSlots largeStepSlots,
-CpuShares shares,
+        CpuShares shares,
         StateCopyQueue stateCopies,
         FileTransfer fileTransfer) {}

@@ -352,8 +352,8 @@ public final class DeployedQuery {
 
     private PipelineFactory createFactory(QueryPlan.StageInput step, @Nullable StoreFiles files) {
         try {
-            PipelineOptions options =
-                    new PipelineOptions(entry.start(), loadReferenceTables(), computeQuotaBytes(), isStateScarce, files);
+            PipelineOptions options = new PipelineOptions(
+                    entry.start(), loadReferenceTables(), computeQuotaBytes(), isStateScarce, files);
             return step.scan()
                     ? PipelineCompiler.compileScan(entry.plan(), step.index(), options)
                     : PipelineCompiler.compile(getStep(step).root(), options);

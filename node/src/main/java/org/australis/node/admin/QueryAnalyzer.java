@@ -28,7 +28,8 @@ record QueryAnalyzer(Function<String, CompletableFuture<List<FragmentStatus>>> s
             "state_bytes",
             "latency_ms",
             "query_cores",
-            "priority", "state_file_bytes");
+            "priority",
+            "state_file_bytes");
 
     CompletableFuture<StatementResult> analyzeQuery(QueryEntry query) {
         Map<String, CompletableFuture<List<FragmentStatus>>> reportsByNode = new HashMap<>();
@@ -62,7 +63,8 @@ record QueryAnalyzer(Function<String, CompletableFuture<List<FragmentStatus>>> s
                                 .map(nanos -> Long.toString(nanos / Timestamps.MILLISECOND))
                                 .orElse(""),
                         status.cost().queryCores(),
-                        status.cost().deprioritized() ? "low" : "normal", status.fileBytes()))
+                        status.cost().deprioritized() ? "low" : "normal",
+                        status.fileBytes()))
                 .orElseGet(() -> Stream.of("unknown", "", "", "", "", "", "", ""));
         return Stream.concat(Stream.of(id.stage() + 1, id.partition() + 1, node), figures)
                 .map(String::valueOf)
