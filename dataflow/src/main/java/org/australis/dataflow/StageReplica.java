@@ -36,6 +36,7 @@ final class StageReplica implements MemoryGuard.Replica {
     private final DeployedQuery query;
     private final FragmentId id;
     private final CostMeter costMeter;
+    private final ReplicaFiles files;
     private final CpuShares shares;
     private final ReplicaStore store;
     private final ReplicaOutput output;
@@ -58,11 +59,13 @@ final class StageReplica implements MemoryGuard.Replica {
         shares = services.shares();
         this.query = query;
         this.id = id;
-        StateLoader loader = new StateLoader(query, id);
+        files = new ReplicaFiles(endpoint.environment(), id);
+        StateLoader loader = new StateLoader(query, id, files.getStoreFiles());
         costMeter = loader.getProgram().costMeter();
         ReplicaStore.Recovered recovered = ReplicaStore.recover(
                 endpoint.storage(),
                 id,
+                files,
                 Collections.nCopies(
                         query.countOutputs(id.toStep()), loader.getProgram().start()),
                 endpoint.capacities());
@@ -86,7 +89,13 @@ final class StageReplica implements MemoryGuard.Replica {
                 checkpoints,
                 this::releaseResources);
         capturer = new StateCapturer(lifecycle, loader, output, checkpoints);
-        recovery = new ReplicaRecovery(endpoint, services.stateCopies(), query, id, checkpoint != null);
+        recovery = new ReplicaRecovery(
+                endpoint,
+                services.stateCopies(),
+                new StateFileFetcher(services.fileTransfer(), files),
+                query,
+                id,
+                checkpoint != null);
         repairer = new OutputRepairer(
                 endpoint,
                 query,
@@ -156,6 +165,9 @@ final class StageReplica implements MemoryGuard.Replica {
             pollRun(run);
         }
         if (!isClosed()) {
+            files.poll(this::onFailure);
+        }
+        if (!isClosed()) {
             repairer.poll();
             pollRecovery();
             checkpoints.setMinPeriod(computeCheckpointPeriod());
@@ -204,6 +216,7 @@ final class StageReplica implements MemoryGuard.Replica {
 
     void scrubOutput() {
         repairer.scrubOutput();
+        files.scrubNextPages();
     }
 
     void repeatCheckpointReport() {
@@ -234,6 +247,7 @@ final class StageReplica implements MemoryGuard.Replica {
                 store.computeRetainedFrom(),
                 status.missing(),
                 state.stableState().getStateBytes(),
+                state.stableState().getFileBytes(),
                 state.stableState().getErrorCount(),
                 run != null && run.isInputTrimmed()
                         ? ClusterStatus.FragmentStatus.TRIMMED_INPUT
