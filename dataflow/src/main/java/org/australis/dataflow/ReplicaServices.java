@@ -3,6 +3,7 @@ package org.australis.dataflow;
 import org.australis.dataflow.step.CpuShares;
 import org.australis.dataflow.step.WorkerSlots;
 import org.australis.transport.Endpoint;
+import org.australis.transport.file.FileTransfer;
 
 /** What the stage replicas of one node share. */
 record ReplicaServices(
@@ -14,4 +15,5 @@ record ReplicaServices(
         ReaderLeases readerLeases,
         WorkerSlots largeStepSlots,
         CpuShares shares,
-        StateCopyQueue stateCopies) {}
+        StateCopyQueue stateCopies,
+        FileTransfer fileTransfer) {}
