@@ -36,6 +36,7 @@ final class StageReplica implements MemoryGuard.Replica {
     private final DeployedQuery query;
     private final FragmentId id;
     private final CostMeter costMeter;
+    private final ReplicaFiles files;
     private final CpuShares shares;
     private final ReplicaStore store;
     private final ReplicaOutput output;
@@ -59,11 +60,13 @@ final class StageReplica implements MemoryGuard.Replica {
         shares = services.shares();
         this.query = query;
         this.id = id;
-        StateLoader loader = new StateLoader(query, id);
+        files = new ReplicaFiles(endpoint.environment(), id);
+        StateLoader loader = new StateLoader(query, id, files.getStoreFiles());
         costMeter = loader.getProgram().costMeter();
         ReplicaStore.Recovered recovered = ReplicaStore.recover(
                 endpoint.storage(),
                 id,
+                files,
                 Collections.nCopies(
                         query.countOutputs(id.toStep()), loader.getProgram().start()),
                 endpoint.capacities());
@@ -87,7 +90,13 @@ final class StageReplica implements MemoryGuard.Replica {
                 checkpoints,
                 this::releaseResources);
         capturer = new StateCapturer(lifecycle, loader, output, checkpoints);
-        recovery = new ReplicaRecovery(endpoint, services.stateCopies(), query, id, checkpoint != null);
+        recovery = new ReplicaRecovery(
+                endpoint,
+                services.stateCopies(),
+                new StateFileFetcher(services.fileTransfer(), files),
+                query,
+                id,
+                checkpoint != null);
         repairer = new OutputRepairer(
                 endpoint,
                 query,
@@ -159,6 +168,9 @@ final class StageReplica implements MemoryGuard.Replica {
             pollRun(run);
         }
         if (!isClosed()) {
+            files.poll(this::onFailure);
+        }
+        if (!isClosed()) {
             repairer.poll();
             if (findRun() != null && id.isInLastStage(query.getEntry())) {
                 historyCopier.poll(recovery::listPeers);
@@ -210,6 +222,7 @@ final class StageReplica implements MemoryGuard.Replica {
 
     void scrubOutput() {
         repairer.scrubOutput();
+        files.scrubNextPages();
     }
 
     void repeatCheckpointReport() {
@@ -240,6 +253,7 @@ final class StageReplica implements MemoryGuard.Replica {
                 store.computeRetainedFrom(),
                 status.missing(),
                 state.stableState().getStateBytes(),
+                state.stableState().getFileBytes(),
                 state.stableState().getErrorCount(),
                 run != null && run.isInputTrimmed()
                         ? ClusterStatus.FragmentStatus.TRIMMED_INPUT
