@@ -104,7 +104,8 @@ public final class FragmentHost {
                 readerLeases,
                 resources.largeOutputSlots(),
                 resources.shares(),
-                new StateCopyQueue(endpoint.environment()));
+                new StateCopyQueue(endpoint.environment()),
+                fileTransfer);
         inputServer = new InputServer(endpoint, partitions, this::listTableStreams, this::recordInputCheckpoint);
         input = new InputService(endpoint, catalog);
         replay = new ReplayService(endpoint, input.getCommittedInput(), resources.meter(), queries);
@@ -128,6 +129,7 @@ public final class FragmentHost {
                                 this,
                                 scheduler,
                                 replicaServices.stateCopies(),
+                                fileTransfer,
                                 endpoint.capacities().blockBytes()));
         fileTransfer.start();
         inputServer.start();
