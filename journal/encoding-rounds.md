@@ -28,3 +28,8 @@ With 161 queries, 700,000 rows per second were not sustained on these cores, whi
 
 - A node's own heads still get encoded rows. Encoding is shared with the remote readers of the same selection.
 - Selections that differ slightly are encoded separately.
+
+## Overload
+
+With both nodes on two cores and 19 queries, 600,000 rows per second took 1.04 cores. 750,000 took 1.93 and fell behind, so lateness still creates work.
+The increase per node was 0.13 cores in the compiler, 0.1 in the writer, 0.07 in the loop and 0.07 in the collector. Tentative lanes then waited mostly for the CPU.

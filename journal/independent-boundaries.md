@@ -22,7 +22,20 @@ One region of two nodes, 21 Sky Watch queries and a checksum query, on 5 cores o
 | Indexes of held spans and of offers; progress lists at most three spans per group | 850, 100 ms, 30 s after a pause of 5 s | 1.0 s | 1.1 |
 
 A local split of 30 s, with three regions and 50 independent streams per site, had no late row and was corrected in 13.4 s.
-One of 90 s, with 72 streams per site on saturated cores and heaps of 256 MiB, had 3,528 late rows after the healing and took 42 s.
+One of 90 s, with two regions of 720 streams, took 25.6 s against a bound of 15 s, with no late row and heaps of 1 GiB. An earlier build with heaps of 256 MiB had 3,528 late rows and took 42 s.
+
+## Many sites
+
+Each site sends one segment per 50 ms for its 50 streams, from the start of the nodes.
+
+| Sites | Change | Result |
+|---|---|---|
+| 200 | | Overloaded by the cold start, and stable again within 30 s. Then a lag of 0.8 s, and 0.3 cores per loop |
+| 600 | | The primary acknowledges 5% of the input. Timers and tasks take 30 to 50 ms per turn, and the network gets 10 |
+| 600 | Leftover network events get as long as the rest of the last turn, and a paced task admits the backlog | It acknowledges 98%, but the queries stay behind ([N2100](bugs/N2100-unaligned-boundaries-hang-nodes.md)) |
+| 600 | The same without the paced task, which failed `IngestCommitPathTest` | 90% for 50 s, and then 38%. The machine was busier, and each loop got 0.5 cores instead of 0.7 |
+
+The lookups of stream names took 6 to 9% of a loop. With the cache in `StreamNames` they are below the profile's threshold of 2.5%.
 
 ## Not chosen
 

@@ -1,6 +1,6 @@
 # N2100: 3,000 streams with boundaries of their own hang the cluster
 
-Status: fixed for 3,000 such streams in one region; 30,000 still overload a node
+Status: fixed for 8,500 segments per second in one region; open for the recovery from an overload at 12,000
 
 - **Found by** the stress tester, a model.
 - **Symptom.** Each stream sent one row per second, and ended its segments at its own phase. Event loops stalled for 8 to 20 s at a time, and 1 of 10 rounds was acknowledged after 43 s.
@@ -14,6 +14,8 @@ Status: fixed for 3,000 such streams in one region; 30,000 still overload a node
   | 25 s, with 1,500 of them silent for 23 s | Stable after 66 s | Stable after 40 s |
   | 30,000 streams, 2 GiB | Not run | No round acknowledged in 60 s |
 
-- **Remaining.** A set of one stream is a `BitSet` as long as its index, and progress has one for each stream, so a tick still costs the square of the streams divided by 64. At 30,000 that saturates the loops, as does the status (N994). It needs sparse sets throughout.
-- **Not chosen.** Rounding the boundaries at the member would hold back the last rows of each segment until the next one, and streams that stop would still have distinct ends.
-- **Tests.** `UnalignedStreamsTest` takes 5 s of CPU, and 41 s without the fix. `InputBufferTest.gapsAndPartsOfManyGroupsEqualThoseOfTheModel` checks the index. `UnalignedStreamsTest.progressOfTensOfThousandsOfStreamsTakesLinearMemory` is expected to fail.
+- **Second fix.** Members [publish such streams on a grid](../independent-boundaries.md), and sets of streams store only their range of words.
+- **Remaining.** 600 sites of 50 streams send 12,000 segments per second to a region that has just started. On 5 shared cores, the cold start overloads both loops, and they do not recover within 80 s.
+  200 such sites recover within 30 s. While the loops are behind, sources send their newest segments first, so each site has holes of its own and shares no group.
+  The backup then stores each segment twice, as an offer and in a block, and members read the rows from the log instead of the cache. No part exceeds 15% of a loop. This was not run on idle cores.
+- **Tests.** `UnalignedStreamsTest` bounds the time and the memory. `InputBufferTest.gapsAndPartsOfManyGroupsEqualThoseOfTheModel` checks the index. No test is expected to fail, since the remainder depends on real CPU time.
