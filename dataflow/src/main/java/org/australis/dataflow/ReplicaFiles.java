@@ -44,10 +44,11 @@ final class ReplicaFiles {
     private boolean isScrubbing;
     private boolean isClosed;
 
-    ReplicaFiles(Environment environment, FragmentId id) {
+    ReplicaFiles(Environment environment, FragmentId id, long quotaBytes) {
         this.environment = environment;
         directory = id.toStateDirectory();
-        storeFiles = new StoreFiles(environment.storage().getBlobStorage(), environment.capacities());
+        storeFiles = new StoreFiles(
+                environment.storage().getBlobStorage(), environment.capacities().limitFragmentQuota(quotaBytes));
     }
 
     StoreFiles getStoreFiles() {

@@ -59,7 +59,7 @@ final class StageReplica implements MemoryGuard.Replica {
         shares = services.shares();
         this.query = query;
         this.id = id;
-        files = new ReplicaFiles(endpoint.environment(), id);
+        files = new ReplicaFiles(endpoint.environment(), id, query.computeQuotaBytes());
         StateLoader loader = new StateLoader(query, id, files.getStoreFiles());
         costMeter = loader.getProgram().costMeter();
         ReplicaStore.Recovered recovered = ReplicaStore.recover(

@@ -58,6 +58,20 @@ public record Capacities(
                 stepRowCount, creditBytes, blockBytes, newChunkBytes, newSpoolQuotaBytes, heapBytes, maxHeapStateBytes);
     }
 
+    /** Returns the capacities of a fragment whose quota may be lower than usual. Its state moves to files well before that quota. */
+    public Capacities limitFragmentQuota(long quotaBytes) {
+        return quotaBytes >= getFragmentQuotaBytes()
+                ? this
+                : new Capacities(
+                        stepRowCount,
+                        creditBytes,
+                        blockBytes,
+                        chunkBytes,
+                        spoolQuotaBytes,
+                        8 * quotaBytes,
+                        Math.min(maxHeapStateBytes, quotaBytes / 4));
+    }
+
     public Capacities withMaxHeapStateBytes(long newMaxHeapStateBytes) {
         return new Capacities(
                 stepRowCount, creditBytes, blockBytes, chunkBytes, spoolQuotaBytes, heapBytes, newMaxHeapStateBytes);

@@ -30,6 +30,15 @@ class CapacitiesTest {
         assertThat(createCapacities(heapMebibytes).getSegmentQuotaBytes()).isEqualTo(512 << 20);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 16, 128, 512, 4096})
+    void stateMovesToFilesBeforeALowerQuota(long quotaMebibytes) {
+        Capacities capacities = createCapacities(4096).limitFragmentQuota(quotaMebibytes << 20);
+
+        assertThat(capacities.getFragmentQuotaBytes()).isEqualTo(Math.min(512, quotaMebibytes) << 20);
+        assertThat(capacities.maxHeapStateBytes()).isEqualTo(Math.min(32 << 20, quotaMebibytes << 18));
+    }
+
     private static Capacities createCapacities(long heapMebibytes) {
         return new Capacities(16_384, 4 << 20, 64 << 10, 32 << 20, 96 << 20, heapMebibytes << 20);
     }

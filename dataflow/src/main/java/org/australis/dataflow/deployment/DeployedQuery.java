@@ -345,7 +345,8 @@ public final class DeployedQuery {
                 new CostMeter(load));
     }
 
-    private long computeQuotaBytes() {
+    /** Returns the memory quota of one pipeline. */
+    public long computeQuotaBytes() {
         QueryOwner owner = entry.settings().owner();
         return Math.min(capacities.getFragmentQuotaBytes(), owner == null ? Long.MAX_VALUE : owner.maxMemoryBytes());
     }
