@@ -131,6 +131,19 @@ final class IngestCommand implements Callable<Integer> {
     boolean close;
 
     @Option(
+            names = "--replace",
+            description = "Replace the rows of a reference table. Its queries switch at one boundary.")
+    boolean replace;
+
+    @Option(
+            names = "--boundary",
+            paramLabel = "TS",
+            converter = TimestampConverter.class,
+            description = "Replace the rows at exactly this time, as when a load is repeated after a restore.")
+    @Nullable
+    Long replacementBoundary;
+
+    @Option(
             names = "--until",
             paramLabel = "TS",
             converter = TimestampConverter.class,
@@ -186,6 +199,9 @@ final class IngestCommand implements Callable<Integer> {
                 RejectionLog rejections = rejectionOptions.openIngestLog(
                         paths, messages, badRowsFile, options.mode() != IngestOptions.Mode.FILES);
                 Ingest ingest = new Ingest(client, tableName, options, rejections, messages::println)) {
+            if (replace || replacementBoundary != null) {
+                ingest.enableReplacement(replacementBoundary);
+            }
             switch (options.mode()) {
                 case FILES, REDIRECTED_FILE -> ingest.sendFiles(inputs);
                 case PIPE -> ingest.sendPipe(null);

@@ -31,6 +31,7 @@ import org.australis.transport.Endpoint;
 import org.australis.transport.Endpoints;
 import org.australis.transport.SubscriberMemory;
 import org.australis.transport.session.Session;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread-safe connection to a cluster. All its sources and subscriptions share one event loop. Methods block until
@@ -200,6 +201,18 @@ public final class AustralisClient implements AutoCloseable {
         loop.call(() -> admin.loadReferenceTable(table, rows));
     }
 
+    /**
+     * Replaces the content of a reference table under its queries, and returns a message that names the boundary.
+     *
+     * @param boundary the exact result time from which queries join {@code rows}, or null for the latest event time of their input
+     */
+    public String replaceReferenceRows(String table, Batch rows, @Nullable Long boundary) {
+        return loop.call(() -> admin.replaceReferenceRows(table, rows, boundary))
+                .results()
+                .getFirst()
+                .message();
+    }
+
     /** Opens a source whose {@code send} blocks while 64 MiB are unacknowledged. */
     public Source openSource(String table) {
         return openSource(table, DEFAULT_MAX_UNACKNOWLEDGED_BYTES);
@@ -219,7 +232,7 @@ public final class AustralisClient implements AutoCloseable {
     public Source openSource(TableDefinition definition, SourceOptions options) {
         if (definition.reference()) {
             throw AustralisException.invalid(
-                    "'" + definition.name() + "' is a reference table; it is loaded once and has no streams");
+                    "'" + definition.name() + "' is a reference table; it is loaded as a whole and has no streams");
         }
         Source source = loop.await(
                 loop.process().compute(() -> new Source(loop, endpoint, definition, options, openResources::remove)));

@@ -2,9 +2,11 @@ package org.australis.dataflow;
 
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import org.australis.catalog.metadata.FailureEntry;
+import org.australis.catalog.metadata.ReferenceSwitch;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.ReplicaState.Closed;
@@ -41,6 +43,9 @@ final class ReplicaLifecycle {
     private final StopRule stopRule;
     private final Runnable closeListener;
     private ReplicaState state;
+
+    /** Those of the query when the present run started. */
+    private Map<String, List<ReferenceSwitch>> runReferenceSwitches = Map.of();
 
     ReplicaLifecycle(
             ReplicaServices services,
@@ -203,6 +208,7 @@ final class ReplicaLifecycle {
     }
 
     private void startRun() {
+        runReferenceSwitches = query.getEntry().referenceSwitches();
         StageRun run = runFactory.apply(loader.getProgram(), state.stableState());
         transitionTo(new Running(run));
         run.reportCheckpoint(checkpoints.getSavedCursor());
@@ -213,7 +219,9 @@ final class ReplicaLifecycle {
         if (!run.isOutdated()) {
             return;
         }
-        if (run.tryUpdateStreams()) {
+        // Tentative lanes may have joined the earlier rows of a reference table beyond its new boundary, so they must
+        // end.
+        if (runReferenceSwitches.equals(query.getEntry().referenceSwitches()) && run.tryUpdateStreams()) {
             run.reportCheckpoint(checkpoints.getSavedCursor());
         } else if (run.isStepRunning()) {
             run.runWithStableState(() -> runGuardedTask(this::applyCatalog));

@@ -21,6 +21,7 @@ import org.australis.engine.aggregate.WindowAggregateOperator;
 import org.australis.engine.join.IntervalJoinOperator;
 import org.australis.engine.join.LookupJoinOperator;
 import org.australis.engine.join.ReferenceJoinOperator;
+import org.australis.engine.join.ReferenceSchedule;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
@@ -158,7 +159,12 @@ public final class PipelineCompiler {
             case PlanNode.IntervalJoin join ->
                 join.limit() == null ? IntervalJoinOperator.compile(join) : LookupJoinOperator.compile(join);
             case PlanNode.TemporalJoin join -> LookupJoinOperator.compile(join);
-            case PlanNode.ReferenceJoin join -> ReferenceJoinOperator.compile(join, getReferenceTable(join.table()));
+            case PlanNode.ReferenceJoin join -> {
+                ReferenceSchedule schedule = options.referenceSchedules().get(join.table());
+                yield schedule != null
+                        ? ReferenceJoinOperator.compile(join, schedule)
+                        : ReferenceJoinOperator.compile(join, getReferenceTable(join.table()));
+            }
         };
     }
 

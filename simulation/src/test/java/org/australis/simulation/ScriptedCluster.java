@@ -203,7 +203,8 @@ final class ScriptedCluster {
                                 version.scans(),
                                 version.stages(),
                                 version.span(),
-                                version.repair()));
+                                version.repair(),
+                                version.referenceSwitches()));
             }
         }
         cluster.await(cluster.getNode("r1-n1").getCatalog().submit(transaction));

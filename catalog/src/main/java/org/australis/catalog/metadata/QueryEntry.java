@@ -1,12 +1,17 @@
 package org.australis.catalog.metadata;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.migration.QueryEntryMigration;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param id never reused
  * @param span the part of the record that this version of the query produces
  * @param repair null unless this entry is in no record, and only computes a span for the replicas of another version
+ * @param referenceSwitches see {@link #listReferenceSwitches}
  */
 public record QueryEntry(
         long id,
@@ -30,7 +36,10 @@ public record QueryEntry(
         List<ScanAssignment> scans,
         List<StageAssignment> stages,
         VersionSpan span,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Repair repair) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Repair repair,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, List<ReferenceSwitch>> referenceSwitches) {
     public static final CatalogKind<QueryEntry> KIND =
             new CatalogKind<>("query", QueryEntry.class, false, new QueryEntryMigration());
 
@@ -74,7 +83,8 @@ public record QueryEntry(
                 scans,
                 stages,
                 VersionSpan.UNLIMITED,
-                null);
+                null,
+                Map.of());
     }
 
     public long maxDelayNanos() {
@@ -231,12 +241,26 @@ public record QueryEntry(
                 scans,
                 stages,
                 repairSpan,
-                new Repair(version.id, streams));
+                new Repair(version.id, streams),
+                referenceSwitches);
     }
 
     /** Returns an unlimited running version with {@code nextPlan}, and with the SQL, settings, start and placement of this one. */
     public QueryEntry createSuccessor(long successorId, QueryPlan nextPlan) {
-        return new QueryEntry(successorId, name, sql, nextPlan, keyColumns, start, settings, scans, stages);
+        return new QueryEntry(
+                successorId,
+                name,
+                sql,
+                nextPlan,
+                keyColumns,
+                start,
+                settings,
+                new VersionState.Running(),
+                scans,
+                stages,
+                VersionSpan.UNLIMITED,
+                null,
+                referenceSwitches);
     }
 
     /** Returns the time from which subscribers read the last stage. */
@@ -271,7 +295,37 @@ public record QueryEntry(
     /** Returns this version with another text of its plan. */
     public QueryEntry withDefinition(String nextSql, QuerySettings nextSettings) {
         return new QueryEntry(
-                id, name, nextSql, plan, keyColumns, start, nextSettings, state, scans, stages, span, repair);
+                id,
+                name,
+                nextSql,
+                plan,
+                keyColumns,
+                start,
+                nextSettings,
+                state,
+                scans,
+                stages,
+                span,
+                repair,
+                referenceSwitches);
+    }
+
+    /** Returns when this version joins which rows of a reference table, in ascending order. The first switch is at {@code Timestamps.BEGINNING}. */
+    public List<ReferenceSwitch> listReferenceSwitches(String table) {
+        return referenceSwitches.getOrDefault(table, List.of(new ReferenceSwitch(Timestamps.BEGINNING, 0)));
+    }
+
+    /** Returns this version with {@code added} instead of the switches that do not precede it. */
+    public QueryEntry addReferenceSwitch(String table, ReferenceSwitch added) {
+        Map<String, List<ReferenceSwitch>> nextSwitches = new TreeMap<>(referenceSwitches);
+        nextSwitches.put(
+                table,
+                Stream.concat(
+                                listReferenceSwitches(table).stream().filter(earlier -> earlier.from() < added.from()),
+                                Stream.of(added))
+                        .toList());
+        return new QueryEntry(
+                id, name, sql, plan, keyColumns, start, settings, state, scans, stages, span, repair, nextSwitches);
     }
 
     public QueryEntry withStages(List<StageAssignment> nextStages) {
@@ -323,7 +377,8 @@ public record QueryEntry(
                 nextScans,
                 nextStages,
                 nextSpan,
-                repair);
+                repair,
+                referenceSwitches);
     }
 
     public List<String> listReplicas(int stage, int partition) {

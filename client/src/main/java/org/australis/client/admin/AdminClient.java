@@ -70,7 +70,15 @@ public final class AdminClient {
 
     /** Loads a reference table. Loading the same rows again succeeds, so the caller may retry after UNAVAILABLE. */
     public CompletableFuture<SqlResponse> loadReferenceTable(String table, Batch rows) {
-        ReferenceRows request = new ReferenceRows(table, BatchCodec.encode(rows), tokenHash);
+        return sendReferenceRows(new ReferenceRows(table, BatchCodec.encode(rows), false, null, tokenHash));
+    }
+
+    /** As {@link #loadReferenceTable}, but replaces other rows: at {@code boundary}, or if that is null at the one that the reply names. */
+    public CompletableFuture<SqlResponse> replaceReferenceRows(String table, Batch rows, @Nullable Long boundary) {
+        return sendReferenceRows(new ReferenceRows(table, BatchCodec.encode(rows), true, boundary, tokenHash));
+    }
+
+    private CompletableFuture<SqlResponse> sendReferenceRows(ReferenceRows request) {
         return selectNode()
                 .thenCompose(node -> endpoint.rpc()
                         .call(node, AdminMethods.LOAD_REFERENCE_TABLE, request, LOAD_TIMEOUT_NANOS, upstreamCheck));

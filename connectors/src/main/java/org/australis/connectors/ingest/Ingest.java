@@ -54,6 +54,10 @@ public final class Ingest implements Closeable {
     private @Nullable String ownInputName;
 
     /** {@code messages} gets progress lines, from any thread. */
+    private boolean replacesRows;
+
+    private @Nullable Long replacementBoundary;
+
     public Ingest(
             AustralisClient client,
             String table,
@@ -409,7 +413,7 @@ public final class Ingest implements Closeable {
         if (target.getTable().reference() && !isOneLoad) {
             throw AustralisException.invalid(
                     "'" + table
-                            + "' is a reference table, which is loaded once and takes neither --stream nor --follow, --listen or --topic");
+                            + "' is a reference table, which is loaded as a whole and takes neither --stream nor --follow, --listen or --topic");
         }
         StateFiles stateFiles = new StateFiles(options, table, String.valueOf(target.getCreationTime()));
         SpoolRegistry registry = new SpoolRegistry(stateFiles, options.spoolRoot(), table, target.getCreationTime());
@@ -451,6 +455,15 @@ public final class Ingest implements Closeable {
         return locks;
     }
 
+    /** Lets the input replace the rows of a reference table. See {@link AustralisClient#replaceReferenceRows}. */
+    public void enableReplacement(@Nullable Long boundary) throws InterruptedException {
+        if (!connectTable().reference()) {
+            throw AustralisException.invalid("--replace applies only to a reference table");
+        }
+        replacesRows = true;
+        replacementBoundary = boundary;
+    }
+
     private void loadReferenceTable(List<Input> inputs) throws InterruptedException {
         IngestTarget target = getContext().target();
         TableDefinition definition = target.getTable();
@@ -458,8 +471,12 @@ public final class Ingest implements Closeable {
         try (InputReader reader =
                 new InputReader(definition, layout, inputs, _ -> StreamAssigner.createEmpty(definition))) {
             Batch rows = reader.readReferenceRows(rejections);
-            target.loadReferenceTable(rows);
-            messages.accept("loaded " + rows.rowCount() + " rows");
+            if (replacesRows) {
+                messages.accept(target.replaceReferenceRows(rows, replacementBoundary));
+            } else {
+                target.loadReferenceTable(rows);
+                messages.accept("loaded " + rows.rowCount() + " rows");
+            }
         }
     }
 }

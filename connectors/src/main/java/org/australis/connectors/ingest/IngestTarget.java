@@ -236,6 +236,10 @@ final class IngestTarget {
         });
     }
 
+    String replaceReferenceRows(Batch rows, @Nullable Long boundary) throws InterruptedException {
+        return retryCall(() -> client.replaceReferenceRows(getTable().name(), rows, boundary));
+    }
+
     Source openSource(SourceOptions options) {
         return client.openSource(getTable(), options.withAllRows());
     }

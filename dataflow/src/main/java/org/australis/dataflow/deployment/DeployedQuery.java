@@ -5,9 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.WeakHashMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
@@ -15,13 +14,10 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryStreams;
-import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.VersionState;
 import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchCodec;
 import org.australis.core.io.Capacities;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
@@ -39,13 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A query's catalog entry, with what is derived from it: its edges, its streams and its compiled programs. */
 public final class DeployedQuery {
-    /** One batch per reference table, by the identity of its catalog entry's bytes, so that queries share its indexes. */
-    private static final Map<Object, WeakReference<Batch>> DECODED_TABLES = new WeakHashMap<>();
-
-    /** Keeps the values of {@link #DECODED_TABLES} that this query reads. */
-    private final Map<String, Batch> referenceTables = new ConcurrentHashMap<>();
-    /** Keeps the keys of those values, which the catalog caches only softly. */
-    private final Map<String, ReferenceTableEntry> referenceEntries = new ConcurrentHashMap<>();
 
     private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECOND;
 
@@ -55,6 +44,7 @@ public final class DeployedQuery {
 
     private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
     private final Map<Integer, Selection> selections = new HashMap<>();
+    private final Map<String, ScheduledReferenceTable> referenceTables;
     private QueryEntry entry;
     private QueryFailures failures;
 
@@ -72,6 +62,10 @@ public final class DeployedQuery {
         this.capacities = capacities;
         this.catalog = catalog;
         this.entry = entry;
+        referenceTables = entry.plan().referenceTables().stream()
+                .distinct()
+                .collect(Collectors.toUnmodifiableMap(
+                        table -> table, table -> new ScheduledReferenceTable(catalog, entry, table)));
         failures = new QueryFailures(entry, List.of());
     }
 
@@ -95,6 +89,7 @@ public final class DeployedQuery {
             streams = null;
         }
         entry = newEntry;
+        referenceTables.values().forEach(table -> table.update(newEntry));
         failures = QueryFailures.read(catalog.getSnapshot(), newEntry);
         VersionState.Draining drain = entry.findDrain();
         long dropEnd = drain == null ? Timestamps.BEGINNING : drain.end();
@@ -338,33 +333,17 @@ public final class DeployedQuery {
     private PipelineFactory createFactory(QueryPlan.StageInput step) {
         try {
             PipelineOptions options = new PipelineOptions(
-                    entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes(), isStateScarce);
+                    entry.start(),
+                    Map.of(),
+                    capacities.getFragmentQuotaBytes(),
+                    isStateScarce,
+                    null,
+                    Map.copyOf(referenceTables));
             return step.scan()
                     ? PipelineCompiler.compileScan(entry.plan(), step.index(), options)
                     : PipelineCompiler.compile(getStep(step).root(), options);
         } catch (StackOverflowError | LinkageError error) {
             throw new AustralisException(AustralisException.Code.INTERNAL, error.toString(), error);
         }
-    }
-
-    private Map<String, Batch> loadReferenceTables() {
-
-        for (String name : entry.plan().referenceTables()) {
-            ReferenceTableEntry table =
-                    Objects.requireNonNull(catalog.getSnapshot().find(ReferenceTableEntry.KIND, name));
-            referenceEntries.put(name, table);
-            referenceTables.put(name, findOrDecodeTable(table.batch()));
-        }
-        return Map.copyOf(referenceTables);
-    }
-
-    private static synchronized Batch findOrDecodeTable(byte[] bytes) {
-        WeakReference<Batch> reference = DECODED_TABLES.get(bytes);
-        Batch rows = reference == null ? null : reference.get();
-        if (rows == null) {
-            rows = BatchCodec.decode(bytes);
-            DECODED_TABLES.put(bytes, new WeakReference<>(rows));
-        }
-        return rows;
     }
 }

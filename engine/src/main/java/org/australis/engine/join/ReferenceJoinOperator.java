@@ -28,12 +28,35 @@ import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.stateless.StatelessOperator;
 
-/** Executes {@link PlanNode.ReferenceJoin}. The table is indexed once, as a chunk in which every row has the same time. */
+/** Executes {@link PlanNode.ReferenceJoin}. Each content of the table is indexed once, as a chunk in which every row has the same time. */
 public final class ReferenceJoinOperator implements StatelessOperator {
     public static final int VALUE_INDEX_BYTES_PER_ROW = ValueIndex.BYTES_PER_ROW;
 
     /** Beside its sorted copy of a row, an index holds a time, a hash, up to two bucket offsets and a match flag. */
     public static final int INDEX_BYTES_PER_ROW = 24;
+
+    /** What the operators of one node of a plan share. It keeps the index that was used last. */
+    private static final class IndexedSchedule {
+        private record Index(Batch rows, List<LookupSide.Part> parts) {}
+
+        private final PlanNode.ReferenceJoin node;
+        private final ReferenceSchedule schedule;
+        private volatile Index lastIndex = new Index(Batch.EMPTY, List.of());
+
+        IndexedSchedule(PlanNode.ReferenceJoin node, ReferenceSchedule schedule) {
+            this.node = node;
+            this.schedule = schedule;
+        }
+
+        List<LookupSide.Part> findIndex(Batch rows) {
+            Index index = lastIndex;
+            if (!index.rows().equals(rows)) {
+                index = new Index(rows, rows.isEmpty() ? List.of() : List.of(findOrIndexTable(node, rows)));
+                lastIndex = index;
+            }
+            return index.parts();
+        }
+    }
 
     private record IndexKey(List<Integer> tableKeys, int columnCount) {}
 
@@ -42,23 +65,28 @@ public final class ReferenceJoinOperator implements StatelessOperator {
             new WeakHashMap<>();
 
     private final LookupMatcher.Program program;
-    private final List<LookupSide.Part> table;
+    private final IndexedSchedule table;
     private final ErrorCounter errors = new ErrorCounter();
     private final LookupMatcher matcher;
 
-    private ReferenceJoinOperator(LookupMatcher.Program program, List<LookupSide.Part> table) {
+    private ReferenceJoinOperator(LookupMatcher.Program program, IndexedSchedule table) {
         this.program = program;
         this.table = table;
         matcher = new LookupMatcher(program, errors);
     }
 
-    /** Compiles the node's condition and indexes the table once for all the operators that the result creates. */
+    /** Compiles a join to rows that never change. */
     public static Supplier<Operator> compile(PlanNode.ReferenceJoin node, Batch tableRows) {
+        return compile(node, _ -> new ReferenceSchedule.Content(tableRows, Timestamps.END));
+    }
+
+    /** Compiles the node's condition once for all the operators that the result creates. */
+    public static Supplier<Operator> compile(PlanNode.ReferenceJoin node, ReferenceSchedule schedule) {
         JoinCondition condition = JoinCondition.compile(
                 node.input().schema(), node.keys(), node.tableSchema(), node.tableKeys(), node.condition());
         LookupMatcher.Program program =
                 LookupMatcher.Program.compile(node, node.type(), node.keys(), condition, node.limit());
-        List<LookupSide.Part> table = tableRows.isEmpty() ? List.of() : List.of(findOrIndexTable(node, tableRows));
+        IndexedSchedule table = new IndexedSchedule(node, schedule);
         return () -> new ReferenceJoinOperator(program, table);
     }
 
@@ -141,7 +169,22 @@ public final class ReferenceJoinOperator implements StatelessOperator {
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        matcher.joinRows(batch, Chunk.NO_COLUMN, table, output);
+        long[] times = batch.times();
+        long minTime = Timestamps.END;
+        long maxTime = Timestamps.BEGINNING;
+        for (int row = 0; row < batch.rowCount(); row++) {
+            minTime = Math.min(minTime, times[row]);
+            maxTime = Math.max(maxTime, times[row]);
+        }
+        for (long from = minTime; from <= maxTime; ) {
+            ReferenceSchedule.Content content = table.schedule.findContent(from);
+            Batch rows = from == minTime && maxTime < content.to() ? batch : batch.slice(from, content.to());
+            matcher.joinRows(rows, Chunk.NO_COLUMN, table.findIndex(content.rows()), output);
+            if (content.to() > maxTime || content.to() == Timestamps.END) {
+                break;
+            }
+            from = content.to();
+        }
     }
 
     @Override

@@ -68,6 +68,7 @@ public final class AdminService {
     private final ChangeConfirmer confirmer;
     private final ScriptRunner scriptRunner;
     private final RecentScripts scripts;
+    private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
 
     public AdminService(
             Endpoint endpoint,
@@ -77,6 +78,7 @@ public final class AdminService {
         this.endpoint = endpoint;
         this.budget = MemoryBudget.createHeapShare("the scripts and reference tables", endpoint.heap(), 8);
         this.catalog = catalog;
+        this.statusFetcher = statusFetcher;
         this.scripts = new RecentScripts(endpoint.scheduler());
         this.committer = new DraftCommitter(catalog, endpoint.scheduler());
         this.confirmer = new ChangeConfirmer(endpoint, catalog);
@@ -198,8 +200,8 @@ public final class AdminService {
                 () -> committer.commitDraft(draft -> {
                     endpoint.authenticator()
                             .requireValidToken(resolveTokenHash(caller.principal(), request.tokenHash()));
-                    return endpoint.scheduler()
-                            .offload(() -> ReferenceTableLoader.loadTable(request, draft))
+                    return ReferenceTableLoader.loadTable(
+                                    request, new ReferenceReloader(endpoint, catalog, statusFetcher, draft))
                             .thenCompose(
                                     response -> caller.check().requireWaiting().thenApply(_ -> response));
                 }));

@@ -6,6 +6,7 @@ import java.util.Set;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.QuerySettings;
+import org.australis.catalog.metadata.ReferenceSwitch;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.catalog.placement.PlacementOptions;
@@ -113,7 +114,7 @@ final class QueryCreator {
             long start = inputTimes.resolveStart(startOption, plan, draft);
             QueryPlacer.Assignment assignment = placeQuery(plan, options);
             FeedLimit.checkQuery(statement.name(), plan, assignment.stages(), draft.getSnapshot());
-            return new QueryEntry(
+            QueryEntry query = new QueryEntry(
                     draft.allocateQueryId(),
                     statement.name(),
                     statement.select().text(),
@@ -123,6 +124,14 @@ final class QueryCreator {
                     createSettings(options),
                     assignment.scans(),
                     assignment.stages());
+            for (String table : plan.referenceTables()) {
+                long generation =
+                        draft.getSnapshot().get(ReferenceTableEntry.KIND, table).generation();
+                query = generation == 0
+                        ? query
+                        : query.addReferenceSwitch(table, new ReferenceSwitch(Timestamps.BEGINNING, generation));
+            }
+            return query;
         });
     }
 

@@ -33,6 +33,16 @@ record QueryNodes(QueryEntry query, List<FragmentStatus> fragments) {
         return streamOwnFragments().count() >= listReplicaNodes(query).size();
     }
 
+    /** Returns the earliest checkpoint of the query's replicas, or {@code Timestamps.BEGINNING} if one has not answered. */
+    long findMinCheckpointTime() {
+        return haveAllReplicasAnswered()
+                ? streamOwnFragments()
+                        .mapToLong(FragmentStatus::checkpointTime)
+                        .min()
+                        .orElse(Timestamps.BEGINNING)
+                : Timestamps.BEGINNING;
+    }
+
     /** Returns whether a stage has ended before the query. An earlier release let it, and it then ignores new streams. */
     boolean hasEndedStage() {
         List<Integer> endedStages = streamOwnFragments()

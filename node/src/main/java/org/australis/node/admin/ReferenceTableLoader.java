@@ -2,6 +2,7 @@ package org.australis.node.admin;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
@@ -22,10 +23,26 @@ final class ReferenceTableLoader {
     /** Every node holds the table, and it crosses the Raft log as one entry. */
     static final int MAX_TABLE_BYTES = 4 << 20;
 
+    private record Load(String message, boolean replacesRows) {}
+
     private ReferenceTableLoader() {}
 
-    /** Adds the rows to a draft. It runs outside the event loop. */
-    static SqlResponse loadTable(ReferenceRows request, CatalogDraft draft) {
+    /** Adds the rows to the draft of {@code reloader}, which replaces other rows if the request allows that. */
+    static CompletableFuture<SqlResponse> loadTable(ReferenceRows request, ReferenceReloader reloader) {
+        String name = request.table().toLowerCase(Locale.ROOT);
+        CatalogDraft draft = reloader.draft();
+        return reloader.endpoint()
+                .scheduler()
+                .offload(() -> putFirstRows(request, draft))
+                .thenCompose(load -> load.replacesRows()
+                        ? reloader.replaceRows(name, request.batch(), request.boundary())
+                                .thenApply(suffix -> load.message() + suffix)
+                        : CompletableFuture.completedFuture(load.message()))
+                .thenApply(message -> new SqlResponse(List.of(StatementResults.createMessage(message))));
+    }
+
+    /** Validates the rows, and adds them unless the table is loaded. It runs outside the event loop. */
+    private static Load putFirstRows(ReferenceRows request, CatalogDraft draft) {
         String name = request.table().toLowerCase(Locale.ROOT);
         if (request.batch().length > MAX_TABLE_BYTES) {
             throw new AustralisException(
@@ -42,16 +59,21 @@ final class ReferenceTableLoader {
         Batch rows = BatchCodec.decode(request.batch());
         validateRows(rows, definition);
         ReferenceTableEntry loaded = draft.getSnapshot().find(ReferenceTableEntry.KIND, name);
+        String message = "loaded " + rows.rowCount() + " rows into " + name;
         if (loaded == null) {
-            draft.putEntry(ReferenceTableEntry.KIND, name, new ReferenceTableEntry(name, request.batch()));
-        } else if (!haveEqualRows(BatchCodec.decode(loaded.batch()), rows)) {
+            draft.putEntry(ReferenceTableEntry.KIND, name, new ReferenceTableEntry(name, request.batch(), 0));
+            return new Load(message, false);
+        }
+        if (haveEqualRows(BatchCodec.decode(loaded.batch()), rows)) {
+            return new Load(
+                    request.replacesRows() ? name + " already has these " + rows.rowCount() + " rows" : message, false);
+        }
+        if (!request.replacesRows()) {
             throw new AustralisException(
                     Code.CONFLICT,
-                    "reference table '" + name
-                            + "' is already loaded with other rows; drop and create it to replace them");
+                    "reference table '" + name + "' is already loaded with other rows; use --replace to replace them");
         }
-        return new SqlResponse(
-                List.of(StatementResults.createMessage("loaded " + rows.rowCount() + " rows into " + name)));
+        return new Load(message, true);
     }
 
     private static boolean haveEqualRows(Batch first, Batch second) {

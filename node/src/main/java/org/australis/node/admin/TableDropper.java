@@ -66,6 +66,9 @@ record TableDropper(Statement.DropTable statement, CatalogDraft draft, SchemaEdi
                                     + 1,
                             table.membershipVersion() + 2));
         }
+        ReferenceTableEntry.listEarlierGenerations(draft.getSnapshot(), name)
+                .forEach(generation -> draft.deleteEntry(
+                        ReferenceTableEntry.KIND, ReferenceTableEntry.formatEarlierName(name, generation)));
         partitions.forEach(partition ->
                 draft.deleteEntry(PartitionEntry.KIND, partition.id().toString()));
         List.of(

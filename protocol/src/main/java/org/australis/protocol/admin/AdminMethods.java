@@ -218,8 +218,17 @@ public final class AdminMethods {
         }
     }
 
-    /** The whole content of a reference table, in the form of {@code BatchCodec}. {@code tokenHash} is as in {@link SqlRequest}. */
-    public record ReferenceRows(String table, byte[] batch, String tokenHash) {}
+    /**
+     * The whole content of a reference table, in the form of {@code BatchCodec}. {@code tokenHash} is as in {@link SqlRequest}.
+     *
+     * @param boundary the exact result time from which queries join the rows that replace others, or null if the cluster chooses it
+     */
+    public record ReferenceRows(
+            String table,
+            byte[] batch,
+            boolean replacesRows,
+            @Nullable Long boundary,
+            String tokenHash) {}
 
     /**
      * What a source needs to know.
