@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
@@ -21,6 +22,7 @@ import org.australis.catalog.metadata.TableIdentityEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.AlertTiming;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.fallback.FallbackPlacement;
 import org.australis.engine.plan.Monotonicity;
 import org.australis.engine.plan.RecordSchema;
 import org.australis.ingest.StreamAdministration;
@@ -69,6 +71,7 @@ public final class AdminService {
     private final ScriptRunner scriptRunner;
     private final RecentScripts scripts;
     private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
+    private final FallbackPlacement fallbackPlacement;
 
     public AdminService(
             Endpoint endpoint,
@@ -80,6 +83,7 @@ public final class AdminService {
         this.catalog = catalog;
         this.statusFetcher = statusFetcher;
         this.scripts = new RecentScripts(endpoint.scheduler());
+        this.fallbackPlacement = new FallbackPlacement(endpoint.config());
         this.committer = new DraftCommitter(catalog, endpoint.scheduler());
         this.confirmer = new ChangeConfirmer(endpoint, catalog);
         this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, confirmer, streams, statusFetcher);
@@ -239,16 +243,25 @@ public final class AdminService {
                         versions.entries().getFirst().computeRecordStart()));
     }
 
-    private CompletableFuture<AdminMethods.QueryVersions> describeVersions(NameRequest request) {
+    private CompletableFuture<AdminMethods.QueryVersions> describeVersions(AdminMethods.VersionsRequest request) {
         long requestNanos = endpoint.monotonicNanos();
-        return readVersions(request)
+        return readVersions(new NameRequest(request.name()))
                 .thenApply(versions -> new AdminMethods.QueryVersions(
                         versions.entries().stream()
                                 .map(version -> describeVersion(version, versions, version.computeRecordStart()))
                                 .toList(),
                         listRecomputationIds(versions.entries()),
                         versions.failedSpans(),
+                        listFallbackHosts(versions.entries().getLast(), request.region()),
                         !catalog.isSynchronizedSince(requestNanos)));
+    }
+
+    /** A subscriber that reaches no node of its own region can use those of this node's. */
+    private List<String> listFallbackHosts(QueryEntry query, String subscriberRegion) {
+        return Stream.of(subscriberRegion, endpoint.region())
+                .distinct()
+                .flatMap(region -> fallbackPlacement.listHosts(catalog.getSnapshot(), query, region).stream())
+                .toList();
     }
 
     private static List<Long> listRecomputationIds(List<QueryEntry> versions) {

@@ -33,6 +33,7 @@ public record RunOptions(
         Boundaries boundaries,
         LocalClusterOptions cluster,
         List<SkyWatchQuery> queries,
+        SubscriberRegions subscriberRegions,
         Duration ramp,
         Duration warmup,
         Duration faultDuration,
@@ -43,6 +44,13 @@ public record RunOptions(
     private static final int MAX_RATE = 20_000_000;
     private static final int IN_FLIGHT_TICKS = 2;
     private static final int MAX_BEAMS_PER_SITE = 1000;
+
+    /** Where each query has a subscriber. */
+    public enum SubscriberRegions {
+        /** In two opposite regions, and a {@code site_cluster} query also in its own. */
+        MAIN,
+        ALL
+    }
 
     public RunOptions {
         if (rate < 1 || rate > MAX_RATE) {
@@ -78,8 +86,9 @@ public record RunOptions(
 
     public List<SkyWatchQuery> listSubscribedQueries(int regionIndex) {
         return queries.stream()
-                .filter(query -> SkyWatchWorkload.listSubscriberRegions(query, cluster.regionCount())
-                        .contains(regionIndex))
+                .filter(query -> subscriberRegions == SubscriberRegions.ALL
+                        || SkyWatchWorkload.listSubscriberRegions(query, cluster.regionCount())
+                                .contains(regionIndex))
                 .toList();
     }
 
