@@ -83,6 +83,11 @@ final class SoakCommand implements Callable<Integer> {
     boolean runsLifecycle;
 
     @Option(
+            names = "--schema-changes",
+            description = "With --lifecycle: also alter, reload and drop tables, drop streams, and replace views.")
+    boolean changesSchema;
+
+    @Option(
             names = "--chains",
             description =
                     "Draw only chains of up to eight stages, whose rows show whether they are true for some input.")
@@ -121,7 +126,7 @@ final class SoakCommand implements Callable<Integer> {
                     spec.commandLine(),
                     "--streams cannot be combined with --overload, --faults, --chains or --default-capacities");
         }
-        if (runsLifecycle
+        if ((runsLifecycle || changesSchema)
                 && Stream.of("--streams", "--overload", "--faults", "--chains", "--default-capacities")
                         .anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
             throw new ParameterException(
@@ -163,8 +168,8 @@ final class SoakCommand implements Callable<Integer> {
     }
 
     private SeededSimulation createSimulation(long seed, PrintWriter output) {
-        if (runsLifecycle) {
-            return new LifecycleSimulation(seed);
+        if (runsLifecycle || changesSchema) {
+            return new LifecycleSimulation(seed, changesSchema);
         }
         if (changesStreams) {
             return new MembershipSimulation(seed);

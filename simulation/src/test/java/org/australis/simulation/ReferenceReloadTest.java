@@ -78,7 +78,7 @@ class ReferenceReloadTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"fused", "staged"})
-    void tentativeRowsOfTheEarlierLoadNeverBecomeStable(String placement) {
+    void correctionAfterALoadJoinsTheRowsOfEachResultTime(String placement) {
         RecordReader reader = script.createQuery(
                 "q",
                 OPTIONS + ", placement = '" + placement + "'",
@@ -88,7 +88,7 @@ class ReferenceReloadTest {
         script.world.runFor(10 * SECOND);
         assertThat(reader.getTentativeRows()).isNotEmpty();
 
-        System.err.println("MARK " + reloadRows(10, null));
+        assertThat(reloadRows(10, null)).endsWith("00:00:05Z");
         script.commitSegment(1, 2, 3, new ScriptedCluster.Reading(2, 0));
         script.commitSegment(1, 5, 6, new ScriptedCluster.Reading(5, 0));
 

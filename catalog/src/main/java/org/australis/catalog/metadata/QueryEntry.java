@@ -335,7 +335,19 @@ public record QueryEntry(
     /** Returns this version with an equivalent plan that has the same scans, and with the placement of its stages. */
     public QueryEntry withPlacedPlan(QueryPlan nextPlan, List<StageAssignment> nextStages) {
         return new QueryEntry(
-                id, name, sql, nextPlan, keyColumns, start, settings, state, scans, nextStages, span, repair);
+                id,
+                name,
+                sql,
+                nextPlan,
+                keyColumns,
+                start,
+                settings,
+                state,
+                scans,
+                nextStages,
+                span,
+                repair,
+                referenceSwitches);
     }
 
     public QueryEntry withStart(long nextStart) {

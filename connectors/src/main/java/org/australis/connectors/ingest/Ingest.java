@@ -456,7 +456,7 @@ public final class Ingest implements Closeable {
     }
 
     /** Lets the input replace the rows of a reference table. See {@link AustralisClient#replaceReferenceRows}. */
-    public void enableReplacement(@Nullable Long boundary) throws InterruptedException {
+    public void enableReplacement(@Nullable Long boundary) throws IOException, InterruptedException {
         if (!connectTable().reference()) {
             throw AustralisException.invalid("--replace applies only to a reference table");
         }

@@ -24,6 +24,7 @@ final class DeliveredRecord {
 
     private final String queryName;
     private final NavigableMap<Long, List<Values>> rowsByTime = new TreeMap<>();
+    private final NavigableMap<Long, Integer> generationsByTime = new TreeMap<>();
     private final SpanSet spans = new SpanSet();
 
     DeliveredRecord(String queryName) {
@@ -36,6 +37,11 @@ final class DeliveredRecord {
 
     NavigableMap<Long, List<Values>> getRowsByTime() {
         return rowsByTime;
+    }
+
+    /** Returns the middle one of three columns, which all rows of one time have in common. */
+    NavigableMap<Long, Integer> getGenerationsByTime() {
+        return generationsByTime;
     }
 
     boolean containsTime(long time) {
@@ -58,6 +64,13 @@ final class DeliveredRecord {
                     .add(new Values(
                             Long.parseLong(String.valueOf(row.values().getFirst())),
                             Integer.parseInt(String.valueOf(row.values().getLast()))));
+            if (row.values().size() == 3) {
+                int generation = Integer.parseInt(String.valueOf(row.values().get(1)));
+                if (generationsByTime.computeIfAbsent(row.time(), _ -> generation) != generation) {
+                    throw createViolation(
+                            "has row " + row + " and one of generation " + generationsByTime.get(row.time()));
+                }
+            }
         }
         for (Span overlap : spans.intersect(from, to)) {
             Map<Long, List<Values>> expected = rowsByTime.subMap(overlap.from(), overlap.to());

@@ -30,8 +30,14 @@ public final class LifecycleSimulation implements SeededSimulation {
             List.of(new Topology(3, 2, 1), new Topology(3, 2, 1), new Topology(3, 3, 1), new Topology(5, 1, 1));
 
     private final SimulatedWorld world;
+    private final boolean changesSchema;
 
     public LifecycleSimulation(long seed) {
+        this(seed, false);
+    }
+
+    public LifecycleSimulation(long seed, boolean changesSchema) {
+        this.changesSchema = changesSchema;
         world = new SimulatedWorld(seed);
     }
 
@@ -67,7 +73,7 @@ public final class LifecycleSimulation implements SeededSimulation {
                     "seed " + world.getSeed() + ": " + failure.getMessage() + "\n"
                             + context.statements().formatEvents() + "\n" + describeCluster(context)
                             + "\nReproduce: australis soak " + world.getSeed()
-                            + " 1 --lifecycle",
+                            + " 1 --lifecycle" + (changesSchema ? " --schema-changes" : ""),
                     failure);
         }
         return context.statements().formatEvents();
@@ -110,7 +116,8 @@ public final class LifecycleSimulation implements SeededSimulation {
                 new StatementRunner(world, cluster),
                 random,
                 random.nextBoolean() ? 0 : SimulatedWorld.WALL_CLOCK_ORIGIN,
-                random.nextInt(4) == 0 ? 20 * Timestamps.SECOND : 0);
+                random.nextInt(4) == 0 ? 20 * Timestamps.SECOND : 0,
+                changesSchema);
         context.logEvent(context.profile() + ", " + topology + ", " + world.getCapacities() + ", round trip "
                 + Durations.formatDuration(roundTripNanos));
         return context;

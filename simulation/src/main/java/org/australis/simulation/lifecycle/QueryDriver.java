@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryDriver {
     private static final int MAX_REPLACEMENT_COUNT = 6;
     private static final long RETENTION_NANOS = 20 * Timestamps.SECOND;
+    private static final String ONE_STAGE_OPTIONS = "placement = 'fused', parallelism = 1";
     private static final String PLAN_PROBLEM = "its plan is outdated";
     private static final long RESUBSCRIBE_DELAY_NANOS = 4 * Timestamps.SECOND;
 
@@ -35,6 +36,7 @@ final class QueryDriver {
     private final DeliveredRecord record;
     private final List<Endpoint> endpoints;
     private final List<StreamDriver> streams;
+    private final @Nullable SchemaWorkload schema;
     private final NavigableMap<Integer, QueryVersion> versionsByNumber = new TreeMap<>();
     private final List<RecordSubscriber> subscribers = new ArrayList<>();
     private long start = Timestamps.END;
@@ -49,10 +51,17 @@ final class QueryDriver {
     private boolean mayExpire;
     private boolean isPurged;
     private boolean reusesName;
+    private boolean isReplacingView;
     private Runnable purgeListener = () -> {};
 
     /** Each of the {@code endpoints} runs one subscriber from the beginning. */
-    QueryDriver(RunContext context, String name, List<Endpoint> endpoints, List<StreamDriver> streams) {
+    QueryDriver(
+            RunContext context,
+            String name,
+            List<Endpoint> endpoints,
+            List<StreamDriver> streams,
+            @Nullable SchemaWorkload schema) {
+        this.schema = schema;
         this.streams = streams;
         this.context = context;
         this.name = name;
@@ -83,8 +92,9 @@ final class QueryDriver {
 
     void createQuery(QueryShape shape, String startOption) {
         QueryVersion version = new QueryVersion(0, shape, context.world().getTime());
-        String sql = "CREATE QUERY " + name + " WITH (start = '" + startOption + "', " + drawOptions(version) + ") AS "
-                + version.formatSelect();
+        String options = drawOptions(version);
+        String sql = "CREATE QUERY " + name + " WITH (start = '" + startOption + "', " + options + ") AS "
+                + formatSelect(version, options);
         context.statements().runStatement(() -> sql, message -> {
             versionsByNumber.put(0, version.withReply(context.world().getTime(), Timestamps.BEGINNING));
             if (message.isEmpty()) {
@@ -114,17 +124,39 @@ final class QueryDriver {
         boolean expires = context.random().nextInt(8) == 0;
         mayExpire |= expires;
         versionsByNumber.put(number, version);
+        String options = drawOptions(version)
+                + extraOptions
+                + (expires ? ", retention = '" + Durations.formatDuration(RETENTION_NANOS) + "'" : "");
+        String replacement = "CREATE OR REPLACE QUERY " + name + " WITH (" + options + ") AS ";
+        // Two concurrent scripts could give the query the view of the other.
+        boolean replacesView = schema != null
+                && !isReplacingView
+                && !version.canFail()
+                && extraOptions.isEmpty()
+                && context.random().nextBoolean();
+        isReplacingView |= replacesView;
         context.statements()
-                .sendStatement(
-                        "CREATE OR REPLACE QUERY " + name + " WITH (" + drawOptions(version) + extraOptions
-                                + (expires ? ", retention = '" + Durations.formatDuration(RETENTION_NANOS) + "'" : "")
-                                + ") AS " + version.formatSelect(),
-                        message -> versionsByNumber.put(
-                                number,
-                                version.withReply(context.world().getTime(), RunContext.parseFinalTimestamp(message))),
+                .sendScript(
+                        replacesView
+                                ? "CREATE OR REPLACE VIEW " + name + "_view AS " + formatSelect(version, options) + "; "
+                                        + replacement + "SELECT * FROM " + name + "_view"
+                                : replacement + formatSelect(version, options),
+                        messages -> {
+                            isReplacingView &= !replacesView;
+                            String message = messages.getFirst().contains("replaced query")
+                                    ? messages.getFirst()
+                                    : messages.getLast();
+                            versionsByNumber.put(
+                                    number,
+                                    version.withReply(
+                                            context.world().getTime(), RunContext.parseFinalTimestamp(message)));
+                        },
                         error -> {
                             if (error.code() == AustralisException.Code.CONFLICT) {
-                                versionsByNumber.remove(number);
+                                isReplacingView &= !replacesView;
+                                if (!String.valueOf(error.getMessage()).endsWith("took effect")) {
+                                    versionsByNumber.remove(number);
+                                }
                                 refusalListener.accept(error);
                             } else if (error.code() != AustralisException.Code.UNAVAILABLE) {
                                 context.world().fail(error);
@@ -182,7 +214,7 @@ final class QueryDriver {
         purgeListener = () -> {
             subscribers.forEach(subscriber -> subscriber.getSubscription().close());
             subscribers.clear();
-            QueryDriver successor = new QueryDriver(context, name, endpoints, streams);
+            QueryDriver successor = new QueryDriver(context, name, endpoints, streams, schema);
             successor.reusesName = true;
             listener.accept(successor);
         };
@@ -252,6 +284,19 @@ final class QueryDriver {
             }
         }
         new RecordOracle(List.copyOf(versionsByNumber.values()), streams, start, dropRequestTime).checkRecord(record);
+        if (schema != null) {
+            schema.getReference().checkRecord(record, versionsByNumber, streams);
+        }
+    }
+
+    /** A join after a stateful operator allows a reload only in a plan of one stage. */
+    private String formatSelect(QueryVersion version, String options) {
+        if (schema == null) {
+            return version.formatSelect("");
+        }
+        boolean allowsReload =
+                version.shape().kind() == QueryShape.Kind.FILTER || options.startsWith(ONE_STAGE_OPTIONS);
+        return schema.formatCheckedTables() + version.formatSelect(allowsReload ? "generation" : "-1");
     }
 
     private RecordSubscriber readRecord() {
@@ -274,6 +319,9 @@ final class QueryDriver {
 
     private String drawOptions(QueryVersion version) {
         mayFail |= version.canFail();
+        if (schema != null && context.random().nextBoolean()) {
+            return ONE_STAGE_OPTIONS;
+        }
         return "placement = '" + context.drawElement(List.of("fused", "staged", "scattered")) + "', parallelism = "
                 + context.random().nextInt(1, 3) + ", replicas = " + context.drawElement(List.of(2, 2, 3));
     }
@@ -361,7 +409,7 @@ final class QueryDriver {
 
     private boolean canExceedQuota(QueryEntry entry) {
         return versionsByNumber.values().stream()
-                .anyMatch(version -> version.canFail() && version.formatSelect().equals(entry.sql()));
+                .anyMatch(version -> version.canFail() && entry.sql().contains(" " + version.formatSuffix()));
     }
 
     private static boolean readsExpiredInput(CatalogSnapshot catalog, QueryEntry entry, long resultTime) {

@@ -21,6 +21,7 @@ import org.australis.testkit.SimulatedWorld;
  *
  * @param eventTimeOrigin the event time at the world's time 0
  * @param maxClockLeadNanos how far a source's clock may be ahead
+ * @param changesSchema whether the run also alters, reloads and drops tables, drops streams, and replaces views
  */
 record RunContext(
         SimulatedWorld world,
@@ -30,7 +31,8 @@ record RunContext(
         StatementRunner statements,
         RandomGenerator random,
         long eventTimeOrigin,
-        long maxClockLeadNanos) {
+        long maxClockLeadNanos,
+        boolean changesSchema) {
     /** Longer than the longest backoff of the product. */
     private static final long STALL_TIMEOUT_NANOS = 700 * Timestamps.SECOND;
 

@@ -1,18 +1,14 @@
 package org.australis.simulation.lifecycle;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
-import org.australis.client.RowBuffer;
 import org.australis.client.admin.AdminClient;
 import org.australis.client.source.SourceSender;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
-import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
@@ -32,7 +28,7 @@ final class StreamDriver implements StreamHistory {
 
     private final RunContext context;
     private final Endpoint endpoint;
-    private final TableDefinition table;
+    private final TableDriver table;
     private final int id;
     private final List<Long> acknowledgedSeconds = new ArrayList<>();
     private final List<Long> uncertainSeconds = new ArrayList<>();
@@ -52,7 +48,7 @@ final class StreamDriver implements StreamHistory {
     private boolean mayHaveAbandonedSpan;
     private boolean isClosed;
 
-    StreamDriver(RunContext context, Endpoint endpoint, TableDefinition table, int id) {
+    StreamDriver(RunContext context, Endpoint endpoint, TableDriver table, int id) {
         this.context = context;
         this.endpoint = endpoint;
         this.table = table;
@@ -61,7 +57,7 @@ final class StreamDriver implements StreamHistory {
 
     @Override
     public String getTable() {
-        return table.name();
+        return table.getName();
     }
 
     @Override
@@ -142,7 +138,12 @@ final class StreamDriver implements StreamHistory {
         if (sender != null && !isClosed) {
             closeRequestTime = Math.min(closeRequestTime, context.world().getTime());
             mayHaveAbandonedSpan = true;
-            context.statements().runStatement(() -> drawAlterStatement("CLOSE"), _ -> isClosed = true);
+            context.statements()
+                    .runStatement(
+                            () -> context.changesSchema() && context.random().nextBoolean()
+                                    ? "DROP STREAM '" + id + "' FROM " + getTable()
+                                    : drawAlterStatement("CLOSE"),
+                            _ -> isClosed = true);
         }
     }
 
@@ -262,12 +263,14 @@ final class StreamDriver implements StreamHistory {
     }
 
     private void sendSegment(Span span, long second, int rowCount) {
-        RowBuffer rows = new RowBuffer(table);
-        IntStream.range(0, rowCount).forEach(amount -> rows.appendRow(Instant.ofEpochSecond(second), id, amount));
         outstandingCount++;
         Futures.addCallbacks(
                 Objects.requireNonNull(sender)
-                        .send(List.of(String.valueOf(id)), span.from(), span.to(), rows.takeRows()),
+                        .send(
+                                List.of(String.valueOf(id)),
+                                span.from(),
+                                span.to(),
+                                table.createRows(id, second, rowCount)),
                 _ -> {
                     outstandingCount--;
                     acknowledgedSpans.add(span.from(), span.to());

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -19,6 +20,7 @@ import org.australis.simulation.invariant.ViolationError;
 import org.australis.simulation.membership.QueryShape;
 import org.australis.simulation.workload.Topology;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /** Draws the statements on streams and queries, and the faults of sources and subscribers. */
 final class Workload {
@@ -56,6 +58,7 @@ final class Workload {
     private final Map<String, Long> retentionsByTable = new TreeMap<>();
     private final List<StreamDriver> streams = new ArrayList<>();
     private final List<QueryDriver> queries = new ArrayList<>();
+    private final @Nullable SchemaWorkload schema;
     private Scheduler.Timer timer = () -> {};
 
     /** Creates the tables. Each seed has its own frequencies of the actions, and omits some. */
@@ -74,12 +77,22 @@ final class Workload {
                         .createClient(
                                 Topology.getSourceName(site), context.topology().getRegionOfSite(site)))
                 .toList();
+        List<TableDriver> tables = new ArrayList<>();
         for (String table : TABLES) {
-            TableDefinition definition = createTable(table);
+            tables.add(new TableDriver(context, createTable(table)));
             IntStream.rangeClosed(1, STREAMS_PER_TABLE)
                     .forEach(id -> streams.add(
-                            new StreamDriver(context, context.drawElement(sourceEndpoints), definition, id)));
+                            new StreamDriver(context, context.drawElement(sourceEndpoints), tables.getLast(), id)));
         }
+        schema = context.changesSchema()
+                ? new SchemaWorkload(
+                        context,
+                        tables,
+                        TABLES.stream()
+                                .filter(table -> Objects.equals(retentionsByTable.get(table), SHORT_RETENTION_NANOS))
+                                .toList(),
+                        SHORT_RETENTION_NANOS)
+                : null;
     }
 
     boolean canQueriesFail() {
@@ -92,11 +105,17 @@ final class Workload {
         createQuery();
         createQuery();
         scheduleAction();
+        if (schema != null) {
+            schema.startActions();
+        }
     }
 
     /** Stops the actions, and creates the remaining streams, so that every query has input. */
     void stopActions() {
         timer.cancel();
+        if (schema != null) {
+            schema.stopActions();
+        }
         streams.stream()
                 .filter(stream -> stream.getRequestTime() == Timestamps.END)
                 .forEach(StreamDriver::createStream);
@@ -126,7 +145,8 @@ final class Workload {
     }
 
     private void auditTable(String table, long retentionNanos) {
-        QueryDriver audit = new QueryDriver(context, "audit_" + table, subscriberEndpoints.subList(0, 1), streams);
+        QueryDriver audit =
+                new QueryDriver(context, "audit_" + table, subscriberEndpoints.subList(0, 1), streams, schema);
         QueryShape.Selection all = new QueryShape.Selection(
                 table, IntStream.rangeClosed(1, STREAMS_PER_TABLE).boxed().toList());
         audit.createQuery(new QueryShape(QueryShape.Kind.FILTER, all, all), "earliest");
@@ -159,6 +179,7 @@ final class Workload {
     private void waitForStatements() {
         context.waitUntil(
                 () -> context.statements().isIdle()
+                        && (schema == null || schema.isIdle())
                         && queries.stream().allMatch(QueryDriver::isCreated)
                         && streams.stream().allMatch(stream -> stream.getConfirmationTime() != Timestamps.END),
                 () -> "a statement did not take effect");
@@ -232,7 +253,7 @@ final class Workload {
 
     private void createQuery() {
         if (queries.size() < MAX_QUERY_COUNT) {
-            createQuery(new QueryDriver(context, "query_" + queries.size(), subscriberEndpoints, streams));
+            createQuery(new QueryDriver(context, "query_" + queries.size(), subscriberEndpoints, streams, schema));
         }
     }
 

@@ -42,15 +42,23 @@ public final class StatementRunner {
 
     /** Sends one statement once. {@code replyListener} gets its message. */
     public void sendStatement(String sql, Consumer<String> replyListener, Consumer<AustralisException> errorListener) {
+        sendScript(sql, messages -> replyListener.accept(messages.getFirst()), errorListener);
+    }
+
+    /** Sends a script once. {@code replyListener} gets the message of each statement. */
+    public void sendScript(
+            String sql, Consumer<List<String>> replyListener, Consumer<AustralisException> errorListener) {
         pendingCount++;
         logEvent(sql);
         Futures.addCallbacks(
                 drawClient().executeSql(sql),
                 response -> {
                     pendingCount--;
-                    String message = response.results().getFirst().message();
-                    logEvent("  " + message);
-                    replyListener.accept(message);
+                    List<String> messages = response.results().stream()
+                            .map(result -> result.message())
+                            .toList();
+                    messages.forEach(message -> logEvent("  " + message));
+                    replyListener.accept(messages);
                 },
                 error -> {
                     pendingCount--;
