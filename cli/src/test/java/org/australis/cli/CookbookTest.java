@@ -70,6 +70,14 @@ class CookbookTest {
     }
 
     @Test
+    void crossMatchUsesTheRadiusOfEachCandidate() throws IOException {
+        List<String> names = readColumn("cross_match", 2);
+
+        assertThat(names).hasSize(18_456);
+        assertThat(Set.copyOf(names)).hasSize(182);
+    }
+
+    @Test
     void holdOffFires74Times() throws IOException {
         assertThat(readRows("trigger_hold_off")).hasSize(74);
     }

@@ -48,6 +48,11 @@ class ValueIndexTest {
             ABS(s.i - l.i) <= 1.5 ==> s.n
             ANGULAR_SEPARATION(0, l.d, 180, s.d) <= 0.3 ==> ABS(s.ts - l.ts)
             ANGULAR_SEPARATION(0, l.f, 0, s.f) <= 0.3 ==> ABS(s.i - l.b)
+            ANGULAR_SEPARATION(0, l.d, 0, s.d) <= l.f ==> ABS(s.d - l.d)
+            s.d > ANGULAR_SEPARATION(0, l.f, 0, s.f) ==> s.ts
+            ABS(s.i - l.i) <= l.b ==> ABS(s.i - l.i)
+            ABS(s.b - l.b) < s.i ==> s.n
+            ABS(s.n - l.n) <= l.n ==> s.b
             """)
     void indexChangesNoResult(String condition, String distance) {
         String bound = " AND s.ts BETWEEN l.ts - INTERVAL '250' NANOSECOND AND l.ts + INTERVAL '100' NANOSECOND";

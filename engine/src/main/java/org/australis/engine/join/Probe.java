@@ -20,6 +20,7 @@ final class Probe {
     private final int[] indexedRows;
     private final IntConsumer bufferConsumer;
     private @Nullable ValueIndex bandIndex;
+    private @Nullable ValueIndex radiusIndex;
     private int bufferedCount;
     private long testedCount;
 
@@ -97,16 +98,25 @@ final class Probe {
         if (!Double.isFinite(value)) {
             return Double.isNaN(value);
         }
+        int bucketStart = indexed.getBucketStart(probing.hashes[row]);
+        int bucketEnd = indexed.getBucketEnd(probing.hashes[row]);
+        double lower = band.lower();
+        double upper = band.upper();
+        if (band.radius() != null) {
+            upper = findRadius(band.radius(), row, bucketStart, bucketEnd) + ValueBand.MARGIN;
+            lower = -upper;
+            if (!Double.isFinite(upper)) {
+                return Double.isNaN(upper);
+            }
+        }
         if (bandIndex == null) {
             bandIndex = indexed.getValueIndex(band.columns().right());
         }
         ValueIndex index = bandIndex;
-        int bucketStart = indexed.getBucketStart(probing.hashes[row]);
-        int bucketEnd = indexed.getBucketEnd(probing.hashes[row]);
         int regularEnd = index.findRegularEnd(bucketStart, bucketEnd);
-        double error = ValueColumn.computeRoundingError(value, band.getRadius());
-        double maxValue = value + band.upper() + error;
-        int first = index.findPosition(value + band.lower() - error, bucketStart, regularEnd);
+        double error = ValueColumn.computeRoundingError(value, Math.max(Math.abs(lower), Math.abs(upper)));
+        double maxValue = value + upper + error;
+        int first = index.findPosition(value + lower - error, bucketStart, regularEnd);
         if (maxCount < regularEnd - first && index.values[first + maxCount] <= maxValue) {
             return false;
         }
@@ -119,6 +129,21 @@ final class Probe {
             addIfWithin(row, index.rows[position], from, to);
         }
         return true;
+    }
+
+    /** Returns the radius of {@code row}, or the largest one in its bucket, as {@link ValueColumn#readValue} does. */
+    private double findRadius(ValueBand.Radius radius, int row, int bucketStart, int bucketEnd) {
+        if (radius.isLeft()) {
+            return radius.column().readValue(probing.rows, row);
+        }
+        if (radiusIndex == null) {
+            radiusIndex = indexed.getValueIndex(radius.column());
+        }
+        int regularEnd = radiusIndex.findRegularEnd(bucketStart, bucketEnd);
+        if (regularEnd < bucketEnd && radiusIndex.values[regularEnd] == ValueColumn.IRREGULAR) {
+            return ValueColumn.IRREGULAR;
+        }
+        return regularEnd == bucketStart ? Double.NaN : radiusIndex.values[regularEnd - 1];
     }
 
     long getTestedCount() {

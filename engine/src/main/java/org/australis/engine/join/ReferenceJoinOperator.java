@@ -126,6 +126,9 @@ public final class ReferenceJoinOperator implements StatelessOperator {
         ValueBand band = node.condition() == null ? null : ValueBand.findBand(node.condition(), leftCount);
         if (band != null) {
             keys.add(band.columns().right());
+            if (band.radius() != null && !band.radius().isLeft()) {
+                keys.add(band.radius().column());
+            }
         }
         NearestSearch.Distance distance =
                 node.limit() == null || node.limit().order().isEmpty()

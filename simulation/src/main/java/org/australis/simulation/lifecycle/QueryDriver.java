@@ -285,7 +285,7 @@ final class QueryDriver {
         }
         new RecordOracle(List.copyOf(versionsByNumber.values()), streams, start, dropRequestTime).checkRecord(record);
         if (schema != null) {
-            schema.getReference().checkRecord(record, versionsByNumber, streams);
+            schema.getReference().checkRecord(record, versionsByNumber, streams, dropRequestTime);
         }
     }
 

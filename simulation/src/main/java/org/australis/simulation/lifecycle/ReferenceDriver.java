@@ -51,7 +51,11 @@ final class ReferenceDriver {
     }
 
     /** Throws a safety violation if a row has joined a generation before its boundary, or an earlier one after it. */
-    void checkRecord(DeliveredRecord record, Map<Integer, QueryVersion> versionsByNumber, List<StreamDriver> streams) {
+    void checkRecord(
+            DeliveredRecord record,
+            Map<Integer, QueryVersion> versionsByNumber,
+            List<StreamDriver> streams,
+            long dropRequestTime) {
         record.getGenerationsByTime().forEach((time, generation) -> {
             int number = Objects.requireNonNull(record.getRowsByTime().get(time))
                     .getFirst()
@@ -64,7 +68,8 @@ final class ReferenceDriver {
                             || (generation > 0 && !isAllowed(loads.get(generation - 1), version, readStreams, time))
                             || loads.stream()
                                     .skip(generation)
-                                    .anyMatch(later -> isRequired(later, version, readStreams, time)))) {
+                                    .anyMatch(later -> later.replyTime() < dropRequestTime
+                                            && isRequired(later, version, readStreams, time)))) {
                 throw record.createViolation("has joined generation " + generation + " at " + Timestamps.format(time)
                         + ", despite " + loads);
             }
