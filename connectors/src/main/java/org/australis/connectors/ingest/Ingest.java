@@ -471,6 +471,10 @@ public final class Ingest implements Closeable {
         try (InputReader reader =
                 new InputReader(definition, layout, inputs, _ -> StreamAssigner.createEmpty(definition))) {
             Batch rows = reader.readReferenceRows(rejections);
+            if (replacesRows && rows.isEmpty()) {
+                throw AustralisException.invalid(
+                        "the input has no row, so it does not replace those of '" + definition.name() + "'");
+            }
             if (replacesRows) {
                 messages.accept(target.replaceReferenceRows(rows, replacementBoundary));
             } else {
