@@ -85,14 +85,19 @@ final class ReferenceDriver {
                         || streams.stream().anyMatch(stream -> stream.getConfirmationTime() >= load.requestTime()));
     }
 
-    /** A version whose streams were all closed has ended without the load. */
+    /** A version whose streams were all closed has ended without the load, and ignores later streams. */
     private static boolean isRequired(Load load, QueryVersion version, List<StreamDriver> streams, long time) {
+        long firstCloseTime = streams.stream()
+                .mapToLong(StreamDriver::getCloseRequestTime)
+                .min()
+                .orElse(Timestamps.END);
+        long readStreamsTime = Math.min(load.requestTime(), Math.max(version.requestTime(), firstCloseTime));
         return load.isConfirmed()
                 && (load.replyTime() < version.requestTime()
                         || (load.boundary() != null
                                 && load.boundary() <= time
                                 && streams.stream()
-                                        .anyMatch(stream -> stream.getConfirmationTime() < load.requestTime()
+                                        .anyMatch(stream -> stream.getConfirmationTime() < readStreamsTime
                                                 && stream.getCloseRequestTime() > load.replyTime())));
     }
 
