@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No error or second run loses a spooled row or sends it twice. Streams 1 and 2 have the sites 11 and 12. */
 @Timeout(60)
@@ -193,6 +196,25 @@ class SpooledRowsTest extends SingleNodeFixture {
         assertThat(runWithInput("", "ingest", "drained").assertSuccess().errors())
                 .contains("keeps rows", "incomplete block");
         assertThat(closeAndReadRecord("drained", "3,1,30")).isEqualTo("1,11,10 1,11,30 1,11,40");
+    }
+
+    @Test
+    @ExpectedToFail(value = "N4500", withExceptions = AssertionError.class)
+    void runningAgentSendsTheFieldOfAnAddedColumn() throws Exception {
+        createTable("outdated", 1);
+        Path file = writeFile();
+        Files.writeString(file, formatRows("1,1,10,a", "3,1,30,b").replace("ts,id,n", "ts,id,n,tag"));
+        try (CommandProcess _ = startFollowing("outdated", file)) {
+            runCommand("sql", "-e", "ALTER TABLE outdated ADD COLUMN tag VARCHAR")
+                    .assertSuccess();
+            Files.writeString(
+                    file, formatRows("5,1,50,c", "7,1,70,d").replace("ts,id,n\n", ""), StandardOpenOption.APPEND);
+            readRecordUntil("outdated", 6);
+        }
+        assertThat(runCommand("sql", "-e", "SELECT tag FROM outdated WHERE n = 50", "--format=csv")
+                        .output()
+                        .lines())
+                .containsExactly("tag", "c");
     }
 
     @Test

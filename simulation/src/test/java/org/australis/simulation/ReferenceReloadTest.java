@@ -11,6 +11,7 @@ import org.australis.client.RowBuffer;
 import org.australis.core.io.Capacities;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,6 +95,31 @@ class ReferenceReloadTest {
 
         script.waitUntilStable(reader, 6);
         assertThat(reader.formatStableValues()).containsExactly("[1]", "[2]", "[2]", "[2]", "[2]", "[11]");
+    }
+
+    /** A node whose syncs hang does not apply the catalog, so its tentative lane passes the boundary with the earlier rows. */
+    @Test
+    void tentativeRowsOfAReplicaThatMissedTheLoadNeverBecomeStable() {
+        RecordReader sums = script.createQuery(
+                "sums",
+                "start = 'earliest', regions = 'r3', replicas = 1",
+                "SELECT SUM(factor) FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '30' SECOND)), factors WHERE stream_id = 1 GROUP BY window_start, window_end");
+        sendSeconds(4);
+        SimulatedDisk disk = script.world
+                .getProcess(script.cluster.listReplicas("sums", -1).getFirst())
+                .getDisk();
+
+        disk.hangSyncs();
+        assertThat(reloadRows(100, 6 * SECOND)).endsWith("00:00:06Z");
+        sendSeconds(27);
+        assertThat(sums.getTentativeRows())
+                .extracting(row -> row.values().toString())
+                .containsExactly("[30]");
+        disk.releaseSyncs();
+        sendSeconds(2);
+
+        script.waitUntilStable(sums, 30);
+        assertThat(sums.formatStableValues()).containsExactly("[2406]");
     }
 
     @Test
