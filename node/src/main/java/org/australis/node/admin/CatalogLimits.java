@@ -4,6 +4,7 @@ import java.util.Map;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogState;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.RoutineEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
@@ -22,9 +23,14 @@ final class CatalogLimits {
     private record CountLimit(int maxCount, String subject) {}
 
     private static final Map<CatalogKind<?>, CountLimit> COUNT_LIMITS = Map.of(
-            QueryEntry.KIND, new CountLimit(MAX_QUERY_COUNT, "queries, including those dropped without PURGE"),
-            TableEntry.KIND, new CountLimit(2_000, "tables"),
-            ViewEntry.KIND, new CountLimit(MAX_QUERY_COUNT, "views"));
+            RoutineEntry.KIND,
+            new CountLimit(2_000, "functions and models"),
+            QueryEntry.KIND,
+            new CountLimit(MAX_QUERY_COUNT, "queries, including those dropped without PURGE"),
+            TableEntry.KIND,
+            new CountLimit(2_000, "tables"),
+            ViewEntry.KIND,
+            new CountLimit(MAX_QUERY_COUNT, "views"));
 
     private CatalogLimits() {}
 

@@ -74,7 +74,8 @@ final class QueryCreator {
             }
             return query;
         });
-        return "created query " + name + " with start " + Timestamps.format(query.start());
+        return (query.plan().upsertLog() == null ? "created query " : "created materialized view ") + name
+                + " with start " + Timestamps.format(query.start());
     }
 
     /** Plans the successor of {@code oldVersion}. Its start is the earliest that the trim limits allow, and its span has the option start and the range of allowed boundaries. */
@@ -106,7 +107,7 @@ final class QueryCreator {
         QueryOptions options = statement.options();
         QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
         List<Integer> keyColumns = oldVersion == null
-                ? options.resolveKeyColumns(plan.schema())
+                ? options.resolveKeyColumns(plan)
                 : VersionPlanner.resolveKeyColumns(oldVersion, options, plan.schema());
         return statement.position().locateErrors(() -> {
             requireLoadedReferenceTables(plan);

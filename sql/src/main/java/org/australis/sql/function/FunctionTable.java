@@ -49,6 +49,7 @@ public final class FunctionTable {
         TextFunctions.registerFunctions(this);
         TimeFunctions.registerFunctions(this);
         AstronomyFunctions.registerFunctions(this);
+        JsonFunctions.registerFunctions(this);
     }
 
     /** Refuses a name that is not a function, and otherwise returns it. */
@@ -62,6 +63,12 @@ public final class FunctionTable {
                     + FunctionRewrites.suggestRewrite(name));
         }
         return name;
+    }
+
+    public static boolean isReservedName(String name) {
+        return INSTANCE.definitions.containsKey(name)
+                || NONDETERMINISTIC_NAMES.contains(name)
+                || WINDOW_FUNCTION_NAMES.contains(name);
     }
 
     public static void refuseNondeterministicName(String name) {
