@@ -61,6 +61,11 @@ final class ReferenceDriver {
                     .getFirst()
                     .versionNumber();
             QueryVersion version = Objects.requireNonNull(versionsByNumber.get(number));
+            // A version that has ended before a load is not among those that its boundary applies to.
+            long stopRequestTime = versionsByNumber.values().stream()
+                    .filter(other -> !other.equals(version) && other.replyTime() > version.requestTime())
+                    .mapToLong(QueryVersion::requestTime)
+                    .reduce(dropRequestTime, Math::min);
             List<StreamDriver> readStreams =
                     streams.stream().filter(version.shape()::matches).toList();
             if (generation >= 0
@@ -68,7 +73,7 @@ final class ReferenceDriver {
                             || (generation > 0 && !isAllowed(loads.get(generation - 1), version, readStreams, time))
                             || loads.stream()
                                     .skip(generation)
-                                    .anyMatch(later -> later.replyTime() < dropRequestTime
+                                    .anyMatch(later -> later.replyTime() < stopRequestTime
                                             && isRequired(later, version, readStreams, time)))) {
                 throw record.createViolation("has joined generation " + generation + " at " + Timestamps.format(time)
                         + ", despite " + loads);

@@ -33,4 +33,9 @@ class LifecycleSimulationTest {
     void replacementOfAFailedQueryLeavesNoGap() {
         recordsFollowFromTheAcknowledgedRowsAndTheReplies(7341804);
     }
+
+    @Test
+    void recordsAreExactDuringSchemaChangesAndReloads() {
+        assertThat(new LifecycleSimulation(1, true).run()).contains("load generation 1", "created query audit_markers");
+    }
 }
