@@ -1,5 +1,6 @@
 package org.australis.dataflow;
 
+import org.australis.dataflow.step.CpuShares;
 import org.australis.dataflow.step.WorkerSlots;
 import org.australis.transport.Endpoint;
 
@@ -12,4 +13,5 @@ record ReplicaServices(
         ConsumerCheckpoints consumerCheckpoints,
         ReaderLeases readerLeases,
         WorkerSlots largeStepSlots,
+        CpuShares shares,
         StateCopyQueue stateCopies) {}

@@ -13,6 +13,7 @@ import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.QueryOwner;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.TableEntry;
@@ -24,6 +25,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.step.CostMeter;
 import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.QueryLoad;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
@@ -45,6 +47,7 @@ public final class DeployedQuery {
     private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
     private final Map<Integer, Selection> selections = new HashMap<>();
     private final Map<String, ScheduledReferenceTable> referenceTables;
+    private final QueryLoad load;
     private QueryEntry entry;
     private QueryFailures failures;
 
@@ -66,7 +69,13 @@ public final class DeployedQuery {
                 .distinct()
                 .collect(Collectors.toUnmodifiableMap(
                         table -> table, table -> new ScheduledReferenceTable(catalog, entry, table)));
+        QueryOwner owner = entry.settings().owner();
+        load = new QueryLoad(entry.maxDelayNanos(), owner == null ? Double.POSITIVE_INFINITY : owner.maxCores());
         failures = new QueryFailures(entry, List.of());
+    }
+
+    public QueryLoad getLoad() {
+        return load;
     }
 
     public Catalog getCatalog() {
@@ -327,7 +336,12 @@ public final class DeployedQuery {
                 capacities.stepRowCount(),
                 getStep(step).outputKeys(),
                 countOutputs(step),
-                new CostMeter());
+                new CostMeter(load));
+    }
+
+    private long computeQuotaBytes() {
+        QueryOwner owner = entry.settings().owner();
+        return Math.min(capacities.getFragmentQuotaBytes(), owner == null ? Long.MAX_VALUE : owner.maxMemoryBytes());
     }
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {
@@ -335,7 +349,7 @@ public final class DeployedQuery {
             PipelineOptions options = new PipelineOptions(
                     entry.start(),
                     Map.of(),
-                    capacities.getFragmentQuotaBytes(),
+                    computeQuotaBytes(),
                     isStateScarce,
                     null,
                     Map.copyOf(referenceTables));

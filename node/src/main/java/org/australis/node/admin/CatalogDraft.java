@@ -23,6 +23,7 @@ import org.australis.core.schema.RoutineDefinition;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.security.Principal;
 import org.australis.sql.QueryPlanner;
 import org.australis.sql.catalog.SqlCatalog;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class CatalogDraft implements SqlCatalog {
     private final Map<String, Integer> columnCountsByTable = new HashMap<>();
     private CatalogState state;
     private long lastQueryId;
+    private @Nullable Principal author;
 
     /** Creates a draft that will not be submitted. */
     CatalogDraft(CatalogState baseState) {
@@ -53,6 +55,16 @@ final class CatalogDraft implements SqlCatalog {
 
     CatalogState getSnapshot() {
         return state;
+    }
+
+    /** Returns the token whose statements the draft applies, or null if it has none. */
+    @Nullable
+    Principal findAuthor() {
+        return author;
+    }
+
+    void setAuthor(Principal author) {
+        this.author = author;
     }
 
     /** Returns a draft with the present content of this one, whose changes are discarded. */

@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.QueryOwner;
 import org.australis.catalog.metadata.QuerySettings;
 import org.australis.catalog.metadata.ReferenceSwitch;
 import org.australis.catalog.metadata.ReferenceTableEntry;
@@ -110,6 +111,7 @@ final class QueryCreator {
                 ? options.resolveKeyColumns(plan)
                 : VersionPlanner.resolveKeyColumns(oldVersion, options, plan.schema());
         return statement.position().locateErrors(() -> {
+            QueryOwner owner = OwnedQueries.admitVersion(draft, statement.name(), plan);
             requireLoadedReferenceTables(plan);
             ReferenceMemory.checkQuery(plan, draft.getSnapshot());
             long start = inputTimes.resolveStart(startOption, plan, draft);
@@ -122,7 +124,7 @@ final class QueryCreator {
                     plan,
                     keyColumns,
                     start,
-                    createSettings(options),
+                    createSettings(options).withOwner(owner),
                     assignment.scans(),
                     assignment.stages());
             for (String table : plan.referenceTables()) {
@@ -138,7 +140,7 @@ final class QueryCreator {
 
     static QuerySettings createSettings(QueryOptions options) {
         return new QuerySettings(
-                options.maxDelayNanos(), options.retentionNanos(), options.fallback(), options.declaredOptions());
+                options.maxDelayNanos(), options.retentionNanos(), options.fallback(), options.declaredOptions(), null);
     }
 
     /** Describes the query as it would be created now. */

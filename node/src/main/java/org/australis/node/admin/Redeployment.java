@@ -80,8 +80,10 @@ record Redeployment(CatalogDraft draft, ClusterConfig config) {
         if (hasFailedProducer(snapshot, existing) || !isUnchanged(statement, existing)) {
             return null;
         }
-        QueryEntry updated =
-                existing.withDefinition(statement.select().text(), QueryCreator.createSettings(statement.options()));
+        QueryEntry updated = existing.withDefinition(
+                statement.select().text(),
+                QueryCreator.createSettings(statement.options())
+                        .withOwner(existing.settings().owner()));
         if (!updated.equals(existing)) {
             draft.putEntry(QueryEntry.KIND, existing.name(), updated);
         }
@@ -156,6 +158,7 @@ record Redeployment(CatalogDraft draft, ClusterConfig config) {
         QuerySettings stored = query.settings();
         return QueryCreator.createSettings(options)
                 .withDeclaredOptions(stored.declaredOptions())
+                .withOwner(stored.owner())
                 .equals(stored);
     }
 
