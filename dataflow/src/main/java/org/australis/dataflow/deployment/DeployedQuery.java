@@ -347,12 +347,7 @@ public final class DeployedQuery {
     private PipelineFactory createFactory(QueryPlan.StageInput step) {
         try {
             PipelineOptions options = new PipelineOptions(
-                    entry.start(),
-                    Map.of(),
-                    computeQuotaBytes(),
-                    isStateScarce,
-                    null,
-                    Map.copyOf(referenceTables));
+                    entry.start(), Map.of(), computeQuotaBytes(), isStateScarce, null, Map.copyOf(referenceTables));
             return step.scan()
                     ? PipelineCompiler.compileScan(entry.plan(), step.index(), options)
                     : PipelineCompiler.compile(getStep(step).root(), options);
