@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation the number of earlier loads
  */
-public record ReferenceTableEntry(String name, byte[] batch, long generation) {
+public record ReferenceTableEntry(String table, byte[] batch, long generation) {
     public static final CatalogKind<ReferenceTableEntry> KIND =
             new CatalogKind<>("reference", ReferenceTableEntry.class, true, null);
 
