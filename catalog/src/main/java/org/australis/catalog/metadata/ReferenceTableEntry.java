@@ -1,5 +1,6 @@
 package org.australis.catalog.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.australis.catalog.CatalogKind;
@@ -12,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation the number of earlier loads
  */
-public record ReferenceTableEntry(String table, byte[] batch, long generation) {
+public record ReferenceTableEntry(
+        String table,
+        byte[] batch,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long generation) {
     public static final CatalogKind<ReferenceTableEntry> KIND =
             new CatalogKind<>("reference", ReferenceTableEntry.class, true, null);
 
