@@ -36,6 +36,7 @@ final class StageReplica implements MemoryGuard.Replica {
     private final DeployedQuery query;
     private final FragmentId id;
     private final CostMeter costMeter;
+    private final ReplicaFiles files;
     private final CpuShares shares;
     private final ReplicaStore store;
     private final ReplicaOutput output;
@@ -44,6 +45,7 @@ final class StageReplica implements MemoryGuard.Replica {
     private final StateCapturer capturer;
     private final ReplicaRecovery recovery;
     private final OutputRepairer repairer;
+    private final TentativeHistoryCopier historyCopier;
     private final CorrectionEstimator correction = new CorrectionEstimator();
     private long nextFullPollNanos = Long.MIN_VALUE;
     private ReplicaPace pace = ReplicaPace.UNPACED;
@@ -58,11 +60,13 @@ final class StageReplica implements MemoryGuard.Replica {
         shares = services.shares();
         this.query = query;
         this.id = id;
-        StateLoader loader = new StateLoader(query, id);
+        files = new ReplicaFiles(endpoint.environment(), id);
+        StateLoader loader = new StateLoader(query, id, files.getStoreFiles());
         costMeter = loader.getProgram().costMeter();
         ReplicaStore.Recovered recovered = ReplicaStore.recover(
                 endpoint.storage(),
                 id,
+                files,
                 Collections.nCopies(
                         query.countOutputs(id.toStep()), loader.getProgram().start()),
                 endpoint.capacities());
@@ -86,7 +90,13 @@ final class StageReplica implements MemoryGuard.Replica {
                 checkpoints,
                 this::releaseResources);
         capturer = new StateCapturer(lifecycle, loader, output, checkpoints);
-        recovery = new ReplicaRecovery(endpoint, services.stateCopies(), query, id, checkpoint != null);
+        recovery = new ReplicaRecovery(
+                endpoint,
+                services.stateCopies(),
+                new StateFileFetcher(services.fileTransfer(), files),
+                query,
+                id,
+                checkpoint != null);
         repairer = new OutputRepairer(
                 endpoint,
                 query,
@@ -96,6 +106,8 @@ final class StageReplica implements MemoryGuard.Replica {
                 services.lostRecordHandler(),
                 this::describeRecord);
 
+        historyCopier =
+                new TentativeHistoryCopier(endpoint, id, output.getFeeds().getFirst(), lifecycle::runGuardedTask);
         // A replica claims to get input only once a producer has confirmed it.
         output.announceAbsence();
     }
@@ -156,7 +168,13 @@ final class StageReplica implements MemoryGuard.Replica {
             pollRun(run);
         }
         if (!isClosed()) {
+            files.poll(this::onFailure);
+        }
+        if (!isClosed()) {
             repairer.poll();
+            if (findRun() != null && id.isInLastStage(query.getEntry())) {
+                historyCopier.poll(recovery::listPeers);
+            }
             pollRecovery();
             checkpoints.setMinPeriod(computeCheckpointPeriod());
             capturer.poll();
@@ -204,6 +222,7 @@ final class StageReplica implements MemoryGuard.Replica {
 
     void scrubOutput() {
         repairer.scrubOutput();
+        files.scrubNextPages();
     }
 
     void repeatCheckpointReport() {
@@ -234,6 +253,7 @@ final class StageReplica implements MemoryGuard.Replica {
                 store.computeRetainedFrom(),
                 status.missing(),
                 state.stableState().getStateBytes(),
+                state.stableState().getFileBytes(),
                 state.stableState().getErrorCount(),
                 run != null && run.isInputTrimmed()
                         ? ClusterStatus.FragmentStatus.TRIMMED_INPUT
@@ -359,6 +379,7 @@ final class StageReplica implements MemoryGuard.Replica {
         capturer.close();
         recovery.close();
         repairer.close();
+        historyCopier.close();
         output.close();
         store.close();
     }

@@ -50,6 +50,29 @@ class TentativeHistoryTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"fused", "staged"})
+    void newSubscriberGetsTheWholeOutageAfterARollingRestart(String placement) {
+        script.createStream(ScriptedCluster.READINGS, 1);
+        script.createStream(ScriptedCluster.READINGS, 2);
+        script.createQuery("amounts", "placement = '" + placement + "'", "SELECT amount FROM readings");
+        runSeconds(0, 5, second -> script.sendSecond(2, second));
+        runSeconds(0, 60, second -> script.sendSecond(1, second));
+
+        int endSecond = 60;
+        for (String node : script.cluster.listReplicas("amounts", -1)) {
+            script.world.getProcess(node).restart();
+            runSeconds(endSecond, endSecond + 8, second -> script.sendSecond(1, second));
+            endSecond += 8;
+        }
+        RecordReader reader = script.subscribe("amounts", 5 * SECOND);
+        runSeconds(endSecond, endSecond + 8, second -> script.sendSecond(1, second));
+
+        assertThat(reader.getTentativeRows())
+                .extracting(row -> (int) (row.time() / SECOND))
+                .containsAll(IntStream.range(5, endSecond).boxed().toList());
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, 5", "2, 5", "1, 40", "2, 40"})
     void temporalJoinGetsNewVersionsWhileTheyLag(int parallelism, int lagSeconds) {
         assertThat(findVersionAge(parallelism, lagSeconds)).isLessThan(2 * lagSeconds + 10);
