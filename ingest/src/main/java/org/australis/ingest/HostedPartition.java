@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.AustralisException;
@@ -14,6 +15,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.ingest.admission.ClockGuard;
 import org.australis.ingest.admission.Sequencer;
 import org.australis.ingest.admission.SourceGateway;
+import org.australis.ingest.admission.SpaceGuard;
 import org.australis.ingest.log.ChunkUpgrader;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.LogScrubber;
@@ -27,6 +29,7 @@ import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.streams.CatalogReconciler;
 import org.australis.ingest.streams.PauseFiller;
 import org.australis.ingest.streams.StreamCoordinator;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +40,9 @@ final class HostedPartition implements Member.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(HostedPartition.class);
     private static final long MAINTENANCE_PERIOD_NANOS = 2 * Timestamps.SECOND;
 
+    /** Checkpoints and the trim limit always trail the retention by less. */
+    private static final long MIN_HOLD_NANOS = 60 * Timestamps.SECOND;
+
     private final Endpoint endpoint;
     private final Catalog catalog;
 
@@ -44,6 +50,7 @@ final class HostedPartition implements Member.Listener {
     private final LogScrubber scrubber;
     private final ChunkUpgrader upgrader;
     private final Member member;
+    private final SpaceGuard spaceGuard;
     private final Sequencer sequencer;
     private final SourceGateway gateway;
     private final StreamCoordinator coordinator;
@@ -58,6 +65,7 @@ final class HostedPartition implements Member.Listener {
     private RetentionHorizon retentionHorizon;
     private long tableVersion;
     private long nextMaintenanceNanos;
+    private ClusterStatus.@Nullable TrimHold trimHold;
 
     HostedPartition(
             Endpoint endpoint,
@@ -77,7 +85,8 @@ final class HostedPartition implements Member.Listener {
         scrubber = new LogScrubber(endpoint.environment(), store.getLog());
         upgrader = new ChunkUpgrader(endpoint.environment(), store.getLog(), directory);
         member = new Member(endpoint, catalog, topology, epochGuard, transferMemory, store, directory, entry, this);
-        sequencer = new Sequencer(member);
+        spaceGuard = new SpaceGuard(endpoint, catalog, member);
+        sequencer = new Sequencer(member, spaceGuard);
         ClockGuard clockGuard = new ClockGuard(member, endpoint.environment().clock(), () -> clockSkew);
         gateway = new SourceGateway(endpoint.environment(), catalog, member, sequencer, clockGuard);
         coordinator = new StreamCoordinator(member, gateway, clockGuard::getRefusedTime);
@@ -99,6 +108,11 @@ final class HostedPartition implements Member.Listener {
     /** No row is trimmed while this set has an element. */
     Set<RetainedCopy> getTrimBlockers() {
         return trimBlockers;
+    }
+
+    /** Returns null unless the log keeps chunks that the retention has long passed. */
+    ClusterStatus.@Nullable TrimHold findTrimHold() {
+        return trimHold;
     }
 
     SourceGateway getGateway() {
@@ -129,6 +143,7 @@ final class HostedPartition implements Member.Listener {
             }
             pauseFiller.updateDemand();
             member.poll();
+            spaceGuard.poll();
             if (member.isHistoryComplete()) {
                 store.getView().analyzeGaps();
             }
@@ -211,5 +226,22 @@ final class HostedPartition implements Member.Listener {
         member.setRetentionStart(retentionStart);
         store.checkpointAndTrim(trimBlockers.isEmpty() ? retentionStart : Timestamps.BEGINNING);
         store.removeDamagedEntries();
+        trimHold = describeTrimHold(Timestamps.subtract(expiredBefore, MIN_HOLD_NANOS), limit);
+    }
+
+    private ClusterStatus.@Nullable TrimHold describeTrimHold(long overdueBefore, long limit) {
+        long overdueEnd = store.getLog().findTrimmableEnd(overdueBefore);
+        String holder;
+        if (store.getView().getConsumerFloor() < overdueEnd) {
+            holder = "query " + store.getView().getFloorHolder();
+        } else if (limit < overdueEnd) {
+            holder = "the slowest stream";
+        } else if (!trimBlockers.isEmpty() && overdueEnd != Timestamps.BEGINNING) {
+            holder = "a backup";
+        } else {
+            return null;
+        }
+        PartitionId id = member.getEntry().id();
+        return new ClusterStatus.TrimHold(id.table(), id.region(), holder);
     }
 }

@@ -40,6 +40,7 @@ import org.australis.runtime.ProcessEnvironment;
 import org.australis.runtime.StorageStatistics;
 import org.australis.transport.session.LinkStatistics;
 import org.australis.transport.session.TrafficClass;
+import org.jspecify.annotations.Nullable;
 
 /** The metrics of one node. A scrape sends nothing to other nodes, so it works during a split. */
 final class NodeMetrics {
@@ -149,6 +150,7 @@ final class NodeMetrics {
     private List<MetricSnapshot> collectQueueMetrics() {
         LinkStatistics links = node.getLinkStatistics();
         InputStatistics input = node.getInputStatistics();
+        ClusterStatus.DiskStatus disk = node.describeDisk();
         return List.of(
                 createEnumGauge(
                         "australis_event_loop_queue_length",
@@ -166,6 +168,8 @@ final class NodeMetrics {
                         "australis_fallback_heads",
                         "Fallback heads that run on this node.",
                         node.listFallbackStatuses().size()),
+                createForecastGauge(disk.secondsUntilFull()),
+                createTrimHoldGauge(disk.trimHolds()),
                 createGauge("australis_relayed_links", "Links that pass through a relay.", links.relayedLinkCount()),
                 createCounter("australis_wan_sent_bytes", "Frames sent to nodes of other regions.", (double)
                         links.wanSentBytes()),
@@ -175,6 +179,25 @@ final class NodeMetrics {
                         input.fetchedBytes()),
                 createGauge("australis_input_buffered_bytes", "Selected rows in memory.", input.bufferedBytes()),
                 createGauge("australis_input_spilled_bytes", "Selected rows in direct memory.", input.spilledBytes()));
+    }
+
+    private static MetricSnapshot createForecastGauge(@Nullable Long secondsUntilFull) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
+                .name("australis_disk_full_seconds")
+                .help("Time until input is refused for disk space, while the use grows.");
+        if (secondsUntilFull != null) {
+            gauge.dataPoint(createPoint(Labels.EMPTY, secondsUntilFull.doubleValue()));
+        }
+        return gauge.build();
+    }
+
+    private static MetricSnapshot createTrimHoldGauge(List<ClusterStatus.TrimHold> holds) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
+                .name("australis_ingest_trim_held")
+                .help("1 for each ingest log that keeps rows beyond its retention.");
+        holds.forEach(hold -> gauge.dataPoint(
+                createPoint(Labels.of("table", hold.table(), "region", hold.region(), "holder", hold.holder()), 1)));
+        return gauge.build();
     }
 
     private static <T extends Enum<T>> MetricSnapshot createEnumGauge(
@@ -255,8 +278,10 @@ final class NodeMetrics {
                         status -> Optional.ofNullable(status.cost().latencyNanos())
                                 .map(nanos -> (double) nanos / Timestamps.SECOND)
                                 .orElse(Double.NaN)),
-                createFragmentGauge("state_bytes", "Size of the operators' state.", replicas, status ->
+                createFragmentGauge("state_bytes", "Size of the operators' state on the heap.", replicas, status ->
                         (double) status.stateBytes()),
+                createFragmentGauge("state_file_bytes", "Size of the operators' state on disk.", replicas, status ->
+                        (double) status.fileBytes()),
                 createFragmentGauge(
                         "expression_errors", "Evaluations that failed and yielded NULL.", replicas, status ->
                                 (double) status.errorCount()));

@@ -16,6 +16,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.time.SpanSet;
 import org.australis.protocol.source.Hole;
@@ -24,6 +25,7 @@ import org.australis.protocol.source.PendingSpan;
 import org.australis.protocol.source.SourceMessage;
 import org.australis.protocol.source.Term;
 import org.australis.transport.Endpoint;
+import org.australis.transport.session.Service;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,9 @@ final class PartitionChannel implements MemberConnection.Listener {
     private final HistoryDetector historyDetector = new HistoryDetector();
     private final HoleMonitor holeMonitor;
     private final SegmentJoiner joiner;
+    private final FallbackCopies fallbackCopies;
+    private final SpaceBackoff spaceBackoff = new SpaceBackoff(this::enqueue);
+    private final boolean failsWithoutSpace;
     private final Long2ObjectSortedMap<PendingSegment> unfinishedSegments = new Long2ObjectLinkedOpenHashMap<>();
     /** The unfinished segments that are still live, whether or not they have been sent. */
     private final NavigableMap<Long, PendingSegment> liveSegments = new TreeMap<>();
@@ -82,13 +87,16 @@ final class PartitionChannel implements MemberConnection.Listener {
             String region,
             int timeColumn,
             List<String> memberNames,
-            Consumer<Hole> holeListener) {
+            Consumer<Hole> holeListener,
+            boolean failsWithoutSpace) {
+        this.failsWithoutSpace = failsWithoutSpace;
         commitTracker = new CommitTracker(endpoint.scheduler(), this::enqueue, this::finishSegment);
         holeMonitor = new HoleMonitor(holeListener);
         this.endpoint = endpoint;
         this.table = table;
         this.region = region;
         joiner = new SegmentJoiner(endpoint.capacities(), timeColumn);
+        fallbackCopies = new FallbackCopies(endpoint, table, region);
         addMembers(memberNames);
     }
 
@@ -99,7 +107,8 @@ final class PartitionChannel implements MemberConnection.Listener {
     /** Connects to more nodes. Those that are not members say who is. */
     void addMembers(List<String> names) {
         for (String name : names) {
-            members.computeIfAbsent(name, _ -> new MemberConnection(endpoint, name, table, region, this));
+            members.computeIfAbsent(
+                    name, _ -> new MemberConnection(endpoint, name, Service.SOURCE, table, region, this));
         }
     }
 
@@ -116,9 +125,7 @@ final class PartitionChannel implements MemberConnection.Listener {
     /** Sends a copy of a segment that is not pending. The primary gets one too, since scans read from it first. */
     void offerSegment(SourceMessage.Segment message) {
         message.streams().stream().filter(streamSet::add).forEach(streams::add);
-        members.values().stream()
-                .filter(member -> member.equals(primary) || needsCopies(member))
-                .forEach(member -> member.trySendCopy(message));
+        listLiveReceivers().forEach(member -> member.trySendCopy(message));
     }
 
     /** Forgets a segment that is complete or cancelled. */
@@ -129,6 +136,7 @@ final class PartitionChannel implements MemberConnection.Listener {
         sentSegments.remove(segment.id);
         deferredSegments.remove(segment);
         pausedSegments.remove(segment);
+        spaceBackoff.removeSegment(segment);
         unfinishedSegments.remove(segment.id);
         commitTracker.removeSegment(segment);
     }
@@ -143,7 +151,9 @@ final class PartitionChannel implements MemberConnection.Listener {
         if (endpoint.monotonicNanos() >= pausedResendNanos) {
             pausedResendNanos = endpoint.monotonicNanos() + endpoint.timeouts().retryIntervalNanos();
             requeuePausedSegments(1);
+            spaceBackoff.resendOldestSegments();
         }
+        fallbackCopies.poll(members.values().stream().anyMatch(MemberConnection::isReadable));
         sendSegments();
         for (MemberConnection member : members.values()) {
             if (!member.equals(primary) || !hasUnsentSegments()) {
@@ -153,15 +163,12 @@ final class PartitionChannel implements MemberConnection.Listener {
         // Demand lets a remote member replace the home region, so only the member that should commit hears of it.
         MemberConnection demandTarget = hasReachablePrimary() ? primary : findReachableBackup();
         boolean isWaiting = hasUnsentSegments() || !sentSegments.isEmpty() || !commitTracker.isEmpty();
-        for (MemberConnection member : members.values()) {
-            if (member.equals(primary) || needsCopies(member)) {
-                member.sendHeartbeat(streams, isWaiting && member.equals(demandTarget));
-            }
-        }
+        listLiveReceivers().forEach(member -> member.sendHeartbeat(streams, isWaiting && member.equals(demandTarget)));
     }
 
     void close() {
         closed = true;
+        fallbackCopies.close();
         members.values().forEach(MemberConnection::close);
     }
 
@@ -247,6 +254,9 @@ final class PartitionChannel implements MemberConnection.Listener {
             }
             if (appliesToParts) {
                 applyReceipt(part, receipt);
+            } else if (receipt.details().lacksSpace()) {
+                part.joinedParts = null;
+                applyReceipt(part, receipt);
             } else {
                 part.unansweredCount--;
                 part.joinedParts = List.of();
@@ -260,13 +270,16 @@ final class PartitionChannel implements MemberConnection.Listener {
         if (receipt.position() != null) {
             deferralCause = "";
             requeuePausedSegments(2);
+            spaceBackoff.recordLoggedSegment(segment);
             if (receipt.refusal() == null || receipt.refusal().code() == AustralisException.Code.TRIMMED) {
                 historyDetector.recordAdmission(segment.getExtent());
                 segment.recordAdmission();
             }
             segment.latestReceiptPosition = receipt.position();
             commitTracker.addSegment(segment, receipt.position(), receipt);
-        } else if (receipt.refusal() != null && receipt.refusal().code() != AustralisException.Code.UNAVAILABLE) {
+        } else if (receipt.refusal() != null
+                && (receipt.refusal().code() != AustralisException.Code.UNAVAILABLE
+                        || (failsWithoutSpace && receipt.details().lacksSpace()))) {
             segment.applyRefusal(receipt.refusal(), endpoint.scheduler());
         } else if (!receipt.details().pausedStream().isEmpty()) {
             // The primary has compared the segment with its log. Only later segments can advance the pause past it.
@@ -279,7 +292,11 @@ final class PartitionChannel implements MemberConnection.Listener {
                 deferralCause = String.valueOf(receipt.refusal().getMessage());
                 LOG.warn("The segments of table {} wait: {}", table, deferralCause);
             }
-            deferSegment(segment);
+            if (receipt.details().lacksSpace()) {
+                spaceBackoff.addSegment(segment);
+            } else {
+                deferSegment(segment);
+            }
         }
     }
 
@@ -369,6 +386,17 @@ final class PartitionChannel implements MemberConnection.Listener {
                 member.sendCopies(liveSegments);
             }
         }
+        MemberConnection fallbackReceiver = fallbackCopies.findReceiver();
+        if (fallbackReceiver != null) {
+            fallbackReceiver.sendCopies(liveSegments);
+        }
+    }
+
+    private List<MemberConnection> listLiveReceivers() {
+        return Stream.concat(
+                        members.values().stream().filter(member -> member.equals(primary) || needsCopies(member)),
+                        Stream.ofNullable(fallbackCopies.findReceiver()))
+                .toList();
     }
 
     /** The failure of a remote primary would take a WAN round trip longer to detect, so no member depends on one. */

@@ -195,6 +195,8 @@ final class StepExecutor {
         listener.prepareChunk(step);
         long estimatedNanos =
                 getCost(request).estimateTypicalNanos(step.getRowCount(), step.getPosition(), step.getEnd());
+        // A step that waits for the disk must delay neither the event loop nor the queue of short steps.
+        boolean mayBlock = step.getState().getOperators().mayBlock();
         if (backlogSlot == null && !step.isStarted() && resources.liveSlots().isMemoryScarce()) {
             listener.onWait(step.getLane(), WaitReason.MEMORY);
             requestWorker(request, false);
@@ -204,8 +206,11 @@ final class StepExecutor {
                     runOnWorker(request, slot::runOnWorker, false);
                 }
             });
-        } else if (loopBudget.canRunStep(
-                getCost(request).estimateNanos(step.getRowCount(), step.getPosition(), step.getEnd()))) {
+        } else if (mayBlock && backlogSlot == null) {
+            requestWorker(request, false);
+        } else if (!mayBlock
+                && loopBudget.canRunStep(
+                        getCost(request).estimateNanos(step.getRowCount(), step.getPosition(), step.getEnd()))) {
             releaseSlot(backlogSlot);
             runOnLoop(request);
         } else if (backlogSlot != null) {

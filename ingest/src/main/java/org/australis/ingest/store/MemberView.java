@@ -32,6 +32,7 @@ import org.australis.ingest.log.EntryRange;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.log.RecordBlock;
 import org.australis.ingest.log.StreamSet;
+import org.australis.ingest.state.Coverage;
 import org.australis.ingest.state.PartitionState;
 import org.australis.ingest.state.StreamProgress;
 import org.australis.ingest.state.StreamRuns;
@@ -69,6 +70,8 @@ public final class MemberView implements PartitionView {
     private List<MemberStream> committedStreams = List.of();
     private StreamRuns<ReceivedInput> inputs = new StreamRuns<>();
     private long consumerFloor = Timestamps.BEGINNING;
+    private String floorHolder = "";
+    private boolean isCopyOfLog = true;
 
     MemberView(PartitionStore store, Environment environment) {
         this.store = store;
@@ -248,6 +251,11 @@ public final class MemberView implements PartitionView {
         }
     }
 
+    /** Makes the view report no committed input, because the store is no copy of the partition's log. */
+    public void disableCommittedFrontiers() {
+        isCopyOfLog = false;
+    }
+
     public long getConsumerFloor() {
         return consumerFloor;
     }
@@ -255,6 +263,15 @@ public final class MemberView implements PartitionView {
     @Override
     public void setConsumerFloor(long time) {
         consumerFloor = time;
+    }
+
+    public String getFloorHolder() {
+        return floorHolder;
+    }
+
+    @Override
+    public void setFloorHolder(String query) {
+        floorHolder = query;
     }
 
     @Override
@@ -322,6 +339,22 @@ public final class MemberView implements PartitionView {
         stepEnds.clear();
         addLoggedStreams();
         discardObservers();
+    }
+
+    /** Forgets all offers but {@code offers}. Observers stay. */
+    void resetOffers(List<LogEntry.Segment> offers) {
+        PartitionState logged = store.getLogged();
+        for (int start = 0; start < streams.size(); start = logged.findEqualStreamsEnd(start)) {
+            Coverage coverage = logged.getStream(start).getCoverage();
+            inputs.updateValues(
+                    StreamSet.fromRange(start, logged.findEqualStreamsEnd(start)),
+                    input -> input.retainSpans(coverage));
+        }
+        offers.forEach(
+                offer -> inputs.updateValues(offer.streams(), input -> input.coverage.add(offer.from(), offer.to())));
+        recentArrivals.removeIf(arrival -> !isReceived(
+                arrival.span().streams(), arrival.span().from(), arrival.span().to()));
+        stepEnds.clear();
     }
 
     void addLoggedStreams() {
@@ -413,7 +446,9 @@ public final class MemberView implements PartitionView {
 
         @Override
         public long getCommittedFrontier() {
-            return store.getCommitted().getStream(index).getCoverage().getFrontier();
+            return isCopyOfLog
+                    ? store.getCommitted().getStream(index).getCoverage().getFrontier()
+                    : Timestamps.BEGINNING;
         }
 
         @Override
