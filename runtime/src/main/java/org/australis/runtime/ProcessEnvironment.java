@@ -220,6 +220,7 @@ public final class ProcessEnvironment implements AutoCloseable {
     }
 
     /** The result of {@link #submit}, and the callback of the operation's future. It is one object, since a source can have millions. */
+    @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
     private final class Submission<T> extends CompletableFuture<T> implements BiConsumer<T, @Nullable Throwable> {
         /** Only the loop uses it. */
         private @Nullable CompletableFuture<T> operationFuture;
