@@ -44,7 +44,7 @@ final class SoakCommand implements Callable<Integer> {
             names = "--faults",
             paramLabel = "KIND",
             split = ",",
-            description = "The fault kinds to draw: ${COMPLETION-CANDIDATES}. Default: all.")
+            description = "The fault kinds to draw: ${COMPLETION-CANDIDATES}. Default: those up to FUTURE_SEGMENT.")
     List<FaultKind> faultKinds = FaultKind.ALL;
 
     @Option(names = "--default-capacities", description = "Draw no small steps, credit, blocks, spools or quotas.")
@@ -81,6 +81,11 @@ final class SoakCommand implements Callable<Integer> {
                     "Like --streams, during all faults of nodes, disks and links. Queries also fail and are resumed,"
                             + " replaced and dropped, and nodes are drained.")
     boolean runsLifecycle;
+
+    @Option(
+            names = "--schema-changes",
+            description = "With --lifecycle: also alter, reload and drop tables, drop streams, and replace views.")
+    boolean changesSchema;
 
     @Option(
             names = "--chains",
@@ -124,7 +129,7 @@ final class SoakCommand implements Callable<Integer> {
                     spec.commandLine(),
                     "--streams cannot be combined with --overload, --faults, --chains or --default-capacities");
         }
-        if (runsLifecycle
+        if ((runsLifecycle || changesSchema)
                 && Stream.of("--streams", "--overload", "--faults", "--chains", "--default-capacities")
                         .anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
             throw new ParameterException(
@@ -171,8 +176,8 @@ final class SoakCommand implements Callable<Integer> {
     }
 
     private SeededSimulation createSimulation(long seed, PrintWriter output) {
-        if (runsLifecycle) {
-            return new LifecycleSimulation(seed);
+        if (runsLifecycle || changesSchema) {
+            return new LifecycleSimulation(seed, changesSchema);
         }
         if (changesStreams) {
             return new MembershipSimulation(seed);

@@ -45,6 +45,7 @@ final class StageReplica implements MemoryGuard.Replica {
     private final StateCapturer capturer;
     private final ReplicaRecovery recovery;
     private final OutputRepairer repairer;
+    private final TentativeHistoryCopier historyCopier;
     private final CorrectionEstimator correction = new CorrectionEstimator();
     private long nextFullPollNanos = Long.MIN_VALUE;
     private ReplicaPace pace = ReplicaPace.UNPACED;
@@ -105,6 +106,8 @@ final class StageReplica implements MemoryGuard.Replica {
                 services.lostRecordHandler(),
                 this::describeRecord);
 
+        historyCopier =
+                new TentativeHistoryCopier(endpoint, id, output.getFeeds().getFirst(), lifecycle::runGuardedTask);
         // A replica claims to get input only once a producer has confirmed it.
         output.announceAbsence();
     }
@@ -169,6 +172,9 @@ final class StageReplica implements MemoryGuard.Replica {
         }
         if (!isClosed()) {
             repairer.poll();
+            if (findRun() != null && id.isInLastStage(query.getEntry())) {
+                historyCopier.poll(recovery::listPeers);
+            }
             pollRecovery();
             checkpoints.setMinPeriod(computeCheckpointPeriod());
             capturer.poll();
@@ -373,6 +379,7 @@ final class StageReplica implements MemoryGuard.Replica {
         capturer.close();
         recovery.close();
         repairer.close();
+        historyCopier.close();
         output.close();
         store.close();
     }

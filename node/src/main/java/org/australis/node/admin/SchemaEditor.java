@@ -17,6 +17,7 @@ import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.AustralisException.Code;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.schema.CopyRegions;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.sql.statement.Statement;
@@ -57,6 +58,7 @@ final class SchemaEditor {
 
     private String createTable(TableDefinition definition) {
         draft.requireUnusedName(definition.name());
+        requireKnownRegions(definition);
         ChangeConfirmer.requireConfirmedRelease(draft.getSnapshot(), TableEntry.KIND, definition.name());
         long membershipVersion = DroppedTableEntry.resolveEntry(draft.getSnapshot(), definition.name())
                 .nextMembershipVersion();
@@ -72,6 +74,7 @@ final class SchemaEditor {
     private String alterTable(Statement.AlterTable change) {
         TableEntry table = draft.getSnapshot().get(TableEntry.KIND, change.table());
         TableDefinition definition = TableChanges.applyChange(table.definition(), change);
+        requireKnownRegions(definition);
         TableEntry altered = new TableEntry(definition, table.membershipVersion(), table.streams());
         if (definition.schema().size() > table.definition().schema().size()) {
             CatalogDraft preview = draft.createPreview();
@@ -81,6 +84,15 @@ final class SchemaEditor {
         }
         draft.putEntry(TableEntry.KIND, change.table(), altered);
         return "altered table " + change.table();
+    }
+
+    private void requireKnownRegions(TableDefinition table) {
+        for (String region : CopyRegions.listRegions(table)) {
+            if (!config.listRegions().contains(region)) {
+                throw AustralisException.invalid("option " + CopyRegions.OPTION + " names the unknown region '" + region
+                        + "'; the regions are " + String.join(", ", config.listRegions()));
+            }
+        }
     }
 
     private String resumeQuery(String name) {
