@@ -113,6 +113,7 @@ class StoredOperatorTest {
         PairLimit limit = (type == JoinType.INNER || type == JoinType.LEFT) && seed % 7 < 3
                 ? new PairLimit(List.of(new PairLimit.Term(rightTime, true, false)), 2)
                 : null;
+        boolean isUnbounded = type == JoinType.INNER && limit == null && seed % 3 > 0;
         PlanNode right = seed % 8 == 0 ? RandomRows.INPUT : new PlanNode.Input(1, RandomRows.SCHEMA);
         verifyPlan(
                 new PlanNode.IntervalJoin(
@@ -123,8 +124,8 @@ class StoredOperatorTest {
                         keys,
                         time,
                         time,
-                        bounds[0] * TICK,
-                        bounds[1] * TICK,
+                        isUnbounded ? -Timestamps.END : bounds[0] * TICK,
+                        isUnbounded ? Timestamps.END : bounds[1] * TICK,
                         condition,
                         limit),
                 seed,
