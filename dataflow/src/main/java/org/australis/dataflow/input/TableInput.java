@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -112,7 +113,9 @@ final class TableInput {
     }
 
     void applyTable(TableEntry entry) {
-        if (entry.streams().size() > table.getStreams().size()) {
+        if (entry.streams().size() > table.getStreams().size()
+                || entry.definition().schema().size()
+                        > table.getDefinition().schema().size()) {
             table = new TableStreams(entry);
             partitionsByRegion.values().forEach(partition -> partition.applyTable(table));
         }
@@ -137,6 +140,13 @@ final class TableInput {
 
     void scheduleFetches() {
         fetchStarter.scheduleRun();
+    }
+
+    /** Returns whether {@code entry} is a version of this input's table. No stream of a later table of the same name equals an earlier one. */
+    boolean readsTable(TableEntry entry) {
+        List<TableEntry.Stream> streams = table.getStreams();
+        return entry.definition().schema().startsWith(table.getDefinition().schema())
+                && (streams.isEmpty() || entry.streams().stream().findFirst().equals(Optional.of(streams.getFirst())));
     }
 
     boolean isUnused() {
