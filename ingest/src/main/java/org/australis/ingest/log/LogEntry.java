@@ -57,7 +57,7 @@ public sealed interface LogEntry {
      * @param firstRowTime the smallest row time, or {@code Timestamps.END} if there are no rows
      * @param rowsEnd the largest row time plus 1, or {@code Timestamps.BEGINNING} if there are no rows
      * @param digest the sum of the rows' hashes. Two digests are comparable only if their {@code digestVersion} is equal.
-     * @param digestVersion identifies the hash function; 0 is {@code RowHash.computeDigest}. It is 0 if there are no rows.
+     * @param digestVersion identifies the function of {@link SegmentDigest}. It is 0 if there are no rows.
      * @param schemaVersion the number of columns that the rows have beyond those of {@code CREATE TABLE}; 0 if there are no rows
      * @param inputPosition where the source's input continues after {@code to}, or null if the source has sent none
      */
@@ -105,6 +105,10 @@ public sealed interface LogEntry {
         }
 
         public static Segment describe(StreamSet streams, long from, long to, BatchRanges ranges, int schemaVersion) {
+            return describe(streams, from, to, ranges, schemaVersion, SegmentDigest.CURRENT_VERSION);
+        }
+
+        public static Segment describe(StreamSet streams, long from, long to, BatchRanges ranges, int schemaVersion, int digestVersion) {
             long firstRowTime = Timestamps.END;
             long rowsEnd = Timestamps.BEGINNING;
             int rowCount = 0;
@@ -115,10 +119,11 @@ public sealed interface LogEntry {
                     rowsEnd = Math.max(rowsEnd, rows.times()[row] + 1);
                 }
                 rowCount += rows.rowCount();
-                digest += RowHash.computeDigest(rows, schemaVersion);
+                digest += SegmentDigest.computeDigest(rows, digestVersion, schemaVersion);
             }
-            return new Segment(streams, from, to, false, rowCount, firstRowTime, rowsEnd, digest)
-                    .withAttributes(schemaVersion, null);
+            return rowCount == 0
+ ? createEmpty(streams, from, to, false)
+ : new Segment(streams, from, to, false, rowCount, firstRowTime, rowsEnd, digest, digestVersion, schemaVersion, null);
         }
 
         public static Segment createEmpty(StreamSet streams, long from, long to, boolean abandoned) {

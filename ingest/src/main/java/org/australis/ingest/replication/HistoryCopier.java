@@ -141,7 +141,7 @@ final class HistoryCopier implements PeerSession.Handler {
             return null;
         }
         SegmentRows part =
-                resend.cut(new StreamSpan(lost.streams(), lost.from(), lost.to()), replica.store.getColumns());
+                resend.cut(new StreamSpan(lost.streams(), lost.from(), lost.to()), replica.store.getColumns()).withDigestVersion(lost.digestVersion());
         return part.segment().equals(lost) ? part.encoded() : null;
     }
 

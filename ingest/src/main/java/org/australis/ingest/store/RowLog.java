@@ -1,5 +1,7 @@
 package org.australis.ingest.store;
 
+import org.australis.ingest.log.SegmentDigest;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
@@ -54,7 +56,7 @@ final class RowLog {
 
     /**
      * Returns whether the entries from {@code minIndex} on have the same rows in {@code part} as {@code segment} has. It
-     * compares row counts and 64-bit digests, and decodes only segments that the part cuts.
+     * compares row counts and 64-bit digests, and decodes only segments that the part cuts or that have an earlier digest version.
      */
     boolean hasEqualRows(
             long minIndex,
@@ -62,21 +64,23 @@ final class RowLog {
             LogEntry.Segment segment,
             Supplier<BatchRanges> rows,
             StreamColumns columns) {
-        Fingerprint expected = new Fingerprint();
+        Fingerprint expected = new Fingerprint(SegmentDigest.CURRENT_VERSION);
         expected.add(part, segment, rows, columns);
-        return matchesFingerprint(expected, new Fingerprint(), minIndex, part, columns);
+        return matchesFingerprint(expected, new Fingerprint(SegmentDigest.CURRENT_VERSION), minIndex, part, columns);
     }
 
-    /** The result is empty if a trimmed segment is unknown, or has rows both inside and outside the part. */
+    /** The result is empty if a trimmed segment is unknown or has rows both inside and outside the part, or if two differ in their digest version. */
     Optional<Boolean> compareTrimmedRows(
             TrimmedDigests digests, StreamSpan part, SegmentRows segment, StreamColumns columns) {
-        Fingerprint actual = new Fingerprint();
-        if (!digests.visitSegments(part.from(), part.to(), trimmed -> actual.tryAddUncut(part, trimmed))) {
-            return Optional.empty();
+        for (int version : List.of(SegmentDigest.CURRENT_VERSION, SegmentDigest.BYTEWISE_VERSION)) {
+            Fingerprint actual = new Fingerprint(version);
+            if (digests.visitSegments(part.from(), part.to(), trimmed -> actual.tryAddUncut(part, trimmed))) {
+                Fingerprint expected = new Fingerprint(version);
+                expected.add(part, segment.segment(), segment::rows, columns);
+                return Optional.of(matchesFingerprint(expected, actual, log.getContiguousStart(), part, columns));
+            }
         }
-        Fingerprint expected = new Fingerprint();
-        expected.add(part, segment.segment(), segment::rows, columns);
-        return Optional.of(matchesFingerprint(expected, actual, log.getContiguousStart(), part, columns));
+        return Optional.empty();
     }
 
     /** Adds the entries from {@code minIndex} on to {@code actual}, and compares it with {@code expected}. */
@@ -90,26 +94,31 @@ final class RowLog {
     }
 
     private static final class Fingerprint {
+        private final int digestVersion;
         private long rowCount;
         private long digest;
+
+        Fingerprint(int digestVersion) {
+            this.digestVersion = digestVersion;
+        }
 
         void add(StreamSpan part, LogEntry.Segment segment, Supplier<BatchRanges> rows, StreamColumns columns) {
             if (!tryAddUncut(part, segment)) {
                 rows.get().visitSlices(part.from(), part.to(), slice -> {
                     Batch selected = columns.selectRows(segment, slice, part);
                     rowCount += selected.rowCount();
-                    digest += RowHash.computeDigest(selected, segment.schemaVersion());
+                    digest += SegmentDigest.computeDigest(selected, digestVersion, segment.schemaVersion());
                 });
             }
         }
 
-        /** Adds a segment whose rows are all inside the part, or all outside. Returns false for any other. */
+        /** Adds a segment whose rows are all outside the part, or all inside it with a digest of this version. Returns false for any other. */
         boolean tryAddUncut(StreamSpan part, LogEntry.Segment segment) {
             if (!segment.mayHaveRowsIn(part.from(), part.to())
                     || !segment.streams().intersects(part.streams())) {
                 return true;
             }
-            boolean isInside = part.from() <= segment.firstRowTime()
+            boolean isInside = segment.digestVersion() == digestVersion && part.from() <= segment.firstRowTime()
                     && segment.rowsEnd() <= part.to()
                     && (part.streams().equals(segment.streams())
                             || segment.streams().stream().allMatch(part.streams()::get));

@@ -25,6 +25,17 @@ public record SegmentRows(LogEntry.Segment segment, BatchRanges rows, EncodedEnt
         return new SegmentRows((LogEntry.Segment) encoded.entry(), encoded.decodeRows(), encoded);
     }
 
+    /** Returns this segment as a release with {@code digestVersion} would have logged it. */
+    public SegmentRows withDigestVersion(int digestVersion) {
+        if (segment.rowCount() == 0 || segment.digestVersion() == digestVersion) {
+            return this;
+        }
+        return encode(
+                LogEntry.Segment.describe(segment.streams(), segment.from(), segment.to(), rows, segment.schemaVersion(), digestVersion)
+                        .inheritAttributes(segment),
+                rows);
+    }
+
     /** Returns the segment that consists of one part of this one. */
     public SegmentRows cut(StreamSpan part, StreamColumns columns) {
         if (part.equalsExtentOf(segment)) {

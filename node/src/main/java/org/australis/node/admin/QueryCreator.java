@@ -105,7 +105,7 @@ final class QueryCreator {
         QueryOptions options = statement.options();
         QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
         List<Integer> keyColumns = oldVersion == null
-                ? options.resolveKeyColumns(plan.schema())
+                ? options.resolveKeyColumns(plan)
                 : VersionPlanner.resolveKeyColumns(oldVersion, options, plan.schema());
         return statement.position().locateErrors(() -> {
             requireLoadedReferenceTables(plan);

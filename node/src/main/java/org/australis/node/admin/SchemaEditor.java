@@ -1,5 +1,7 @@
 package org.australis.node.admin;
 
+import org.australis.core.value.Durations;
+
 import java.util.List;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.metadata.DroppedTableEntry;
@@ -62,7 +64,11 @@ final class SchemaEditor {
             draft.putEntry(RestoreEntry.KIND, RestoreEntry.NAME, new RestoreEntry(hold.time()));
         }
         draft.putCompanionEntry(TableIdentityEntry.KIND, definition.name(), new TableIdentityEntry(wallNanos));
-        return "created table " + definition.name();
+        return "created table " + definition.name()
+                + (definition.reference() || definition.options().containsKey("retention")
+                        ? ""
+                        : "; it keeps " + Durations.formatDuration(definition.resolveRetentionNanos())
+                                + " of event time, which the option retention changes");
     }
 
     private String alterTable(Statement.AlterTable change) {

@@ -1,5 +1,8 @@
 package org.australis.sql.statement;
 
+import org.australis.engine.plan.QueryPlan;
+
+import org.australis.sql.time.DefaultKeyAnalysis;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +22,7 @@ import org.australis.sql.syntax.Position;
  *
  * @param regions the regions that each get a whole chain, or empty if the cluster chooses
  * @param boundary the exact boundary of a replacement, or empty if the statement chooses it
- * @param keyTerms the text of each {@link KeyTerm}; empty for all columns
+ * @param keyTerms the text of each {@link KeyTerm}; empty for the default key
  * @param retentionNanos {@code Timestamps.END} if unlimited
  * @param keyPosition the position of the {@code key} option's value
  * @param declaredOptions the text of each given option by lower-case name
@@ -36,6 +39,11 @@ public record QueryOptions(
         FallbackMode fallback,
         Position keyPosition,
         Map<String, String> declaredOptions) {
+    /** Returns the key of a new query, which by default is that of {@link DefaultKeyAnalysis}. */
+    public List<Integer> resolveKeyColumns(QueryPlan plan) {
+        return keyTerms.isEmpty() ? DefaultKeyAnalysis.deriveKeyColumns(plan) : resolveKeyColumns(plan.schema());
+    }
+
     /** Returns the indexes of the key columns in the query's result. */
     public List<Integer> resolveKeyColumns(Schema schema) {
         if (keyTerms.isEmpty()) {
