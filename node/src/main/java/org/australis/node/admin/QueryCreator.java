@@ -73,7 +73,8 @@ final class QueryCreator {
             }
             return query;
         });
-        return "created query " + name + " with start " + Timestamps.format(query.start());
+        return (query.plan().upsertLog() == null ? "created query " : "created materialized view ") + name
+                + " with start " + Timestamps.format(query.start());
     }
 
     /** Plans the successor of {@code oldVersion}. Its start is the earliest that the trim limits allow, and its span has the option start and the range of allowed boundaries. */

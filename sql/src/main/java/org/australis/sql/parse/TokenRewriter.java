@@ -24,6 +24,7 @@ import org.australis.sql.syntax.TypeParser;
  *   <li>{@code value::type} becomes a subscript that names the type, and a parameter {@code $n} becomes {@code ?}.
  *   <li>A word that Calcite reserves but the supported grammar does not need, such as dec, time or value, is quoted.
  *   <li>{@code [LEFT] SEMI JOIN} and {@code [LEFT] ANTI JOIN} become a LEFT JOIN whose source token is SEMI or ANTI.
+ *   <li>{@code MODEL name} in a call of ML_PREDICT becomes the name.
  * </ul>
  */
 final class TokenRewriter {
@@ -35,6 +36,10 @@ final class TokenRewriter {
             NULL OF OFFSET ON ONLY OR ORDER OUTER OVER PARTITION QUALIFY RANGE RECURSIVE RIGHT ROW ROWS SELECT SIMILAR \
             SYMMETRIC SYSTEM_TIME TABLE TABLESAMPLE THEN TO TRAILING TRUE UNION UNKNOWN USING VALUES WHEN WHERE WINDOW WITH""".split(" "));
     private static final Set<String> FUNCTIONS_OF_A_UNIT = Set.of("EXTRACT", "TIMESTAMPADD", "TIMESTAMPDIFF");
+    /** Calcite reserves these, but parses no ordinary call of them. */
+    static final Set<String> UNPARSED_FUNCTIONS =
+            Set.of("CLASSIFIER", "CORR", "REGR_INTERCEPT", "REGR_R2", "REGR_SLOPE");
+
     private static final Set<String> CAST_FUNCTIONS = Set.of("CAST", "TRY_CAST");
 
     private final TokenCursor cursor;
@@ -112,6 +117,13 @@ final class TokenRewriter {
                     .createError(
                             "MATCH_RECOGNIZE is not supported; use LAG, a self-join with a time bound, or SESSION");
         }
+        if (token.matches("MODEL")
+                && getEnclosingCall().equals("ML_PREDICT")
+                && cursor.peekToken().isIdentifier()) {
+            Token name = cursor.readToken();
+            appendLine(name, quoteText(name.text(), "\""));
+            return;
+        }
         boolean precedesJoin = cursor.peekToken().matches("JOIN");
         if (!previousWord.equals(".") && !previousWord.equals("AS")) {
             if (token.matches("ASOF") && (precedesJoin || cursor.peekToken().matches("LEFT"))) {
@@ -152,13 +164,18 @@ final class TokenRewriter {
 
     private boolean needsQuotes(Token word) {
         String name = word.getUpperCaseText();
-        if (!word.text().chars().allMatch(character -> character < 128)) {
+        if (UNPARSED_FUNCTIONS.contains(name) || !word.text().chars().allMatch(character -> character < 128)) {
             return true;
         }
         boolean isUnit = previousWord.equals("TO")
                 || (previousWord.equals("(") && FUNCTIONS_OF_A_UNIT.contains(getEnclosingCall()));
         Token next = cursor.peekToken();
-        boolean beginsCallOrLiteral = next.matches("(") || next.kind() == Token.Kind.STRING || name.equals("INTERVAL");
+        boolean beginsCallOrLiteral = next.matches("(")
+                || next.kind() == Token.Kind.STRING
+                || name.equals("INTERVAL")
+                || (name.equals("WITHIN")
+                        && next.matches("GROUP")
+                        && cursor.peekToken(1).matches("("));
         return !isUnit && !beginsCallOrLiteral && !KEYWORDS.contains(name) && isReservedByCalcite.test(name);
     }
 

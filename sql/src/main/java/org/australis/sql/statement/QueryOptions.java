@@ -15,6 +15,8 @@ import org.australis.core.schema.DataType;
 import org.australis.core.schema.KeyTolerance;
 import org.australis.core.schema.Schema;
 import org.australis.engine.plan.FallbackMode;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.plan.UpsertLog;
 import org.australis.sql.syntax.Position;
 
 /**
@@ -39,12 +41,16 @@ public record QueryOptions(
         FallbackMode fallback,
         Position keyPosition,
         Map<String, String> declaredOptions) {
-    /** Returns the key of a new query, which by default is that of {@link DefaultKeyAnalysis}. */
+    /** Returns the indexes of the key columns in the result of {@code plan}. A materialized view has its own. */
     public List<Integer> resolveKeyColumns(QueryPlan plan) {
+        UpsertLog log = plan.upsertLog();
+        if (log != null) {
+            return log.keyColumns();
+        }
         return keyTerms.isEmpty() ? DefaultKeyAnalysis.deriveKeyColumns(plan) : resolveKeyColumns(plan.schema());
     }
 
-    /** Returns the indexes of the key columns in the query's result. */
+    /** Returns the indexes of the columns that the option key names. */
     public List<Integer> resolveKeyColumns(Schema schema) {
         if (keyTerms.isEmpty()) {
             return IntStream.range(0, schema.size()).boxed().toList();
