@@ -4,7 +4,6 @@ import java.util.List;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchRanges;
-import org.australis.core.batch.RowHash;
 import org.australis.core.schema.ClockSkew;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
@@ -108,7 +107,8 @@ public sealed interface LogEntry {
             return describe(streams, from, to, ranges, schemaVersion, SegmentDigest.CURRENT_VERSION);
         }
 
-        public static Segment describe(StreamSet streams, long from, long to, BatchRanges ranges, int schemaVersion, int digestVersion) {
+        public static Segment describe(
+                StreamSet streams, long from, long to, BatchRanges ranges, int schemaVersion, int digestVersion) {
             long firstRowTime = Timestamps.END;
             long rowsEnd = Timestamps.BEGINNING;
             int rowCount = 0;
@@ -122,8 +122,19 @@ public sealed interface LogEntry {
                 digest += SegmentDigest.computeDigest(rows, digestVersion, schemaVersion);
             }
             return rowCount == 0
- ? createEmpty(streams, from, to, false)
- : new Segment(streams, from, to, false, rowCount, firstRowTime, rowsEnd, digest, digestVersion, schemaVersion, null);
+                    ? createEmpty(streams, from, to, false)
+                    : new Segment(
+                            streams,
+                            from,
+                            to,
+                            false,
+                            rowCount,
+                            firstRowTime,
+                            rowsEnd,
+                            digest,
+                            digestVersion,
+                            schemaVersion,
+                            null);
         }
 
         public static Segment createEmpty(StreamSet streams, long from, long to, boolean abandoned) {

@@ -140,8 +140,9 @@ final class HistoryCopier implements PeerSession.Handler {
                 || !extent.streams().intersects(lost.streams())) {
             return null;
         }
-        SegmentRows part =
-                resend.cut(new StreamSpan(lost.streams(), lost.from(), lost.to()), replica.store.getColumns()).withDigestVersion(lost.digestVersion());
+        SegmentRows part = resend.cut(
+                        new StreamSpan(lost.streams(), lost.from(), lost.to()), replica.store.getColumns())
+                .withDigestVersion(lost.digestVersion());
         return part.segment().equals(lost) ? part.encoded() : null;
     }
 

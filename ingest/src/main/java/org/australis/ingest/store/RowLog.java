@@ -1,17 +1,16 @@
 package org.australis.ingest.store;
 
-import org.australis.ingest.log.SegmentDigest;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchRanges;
-import org.australis.core.batch.RowHash;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.EntryLog;
 import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.SegmentDigest;
 import org.australis.ingest.state.StreamSpan;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +132,8 @@ final class RowLog {
                     || !segment.streams().intersects(part.streams())) {
                 return true;
             }
-            boolean isInside = segment.digestVersion() == digestVersion && part.from() <= segment.firstRowTime()
+            boolean isInside = segment.digestVersion() == digestVersion
+                    && part.from() <= segment.firstRowTime()
                     && segment.rowsEnd() <= part.to()
                     && (part.streams().equals(segment.streams())
                             || segment.streams().stream().allMatch(part.streams()::get));

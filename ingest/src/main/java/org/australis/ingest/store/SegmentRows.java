@@ -31,7 +31,13 @@ public record SegmentRows(LogEntry.Segment segment, BatchRanges rows, EncodedEnt
             return this;
         }
         return encode(
-                LogEntry.Segment.describe(segment.streams(), segment.from(), segment.to(), rows, segment.schemaVersion(), digestVersion)
+                LogEntry.Segment.describe(
+                                segment.streams(),
+                                segment.from(),
+                                segment.to(),
+                                rows,
+                                segment.schemaVersion(),
+                                digestVersion)
                         .inheritAttributes(segment),
                 rows);
     }

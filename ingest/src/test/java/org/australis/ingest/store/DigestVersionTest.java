@@ -1,53 +1,60 @@
 package org.australis.ingest.store;
 
-import org.australis.ingest.log.EncodedEntry;
-import org.australis.core.schema.Field;
-import org.australis.core.batch.RowHash;
-import org.australis.core.batch.BatchBuilder;
-import java.util.Set;
-import org.australis.core.schema.DataType;
-import org.australis.ingest.state.StreamSpan;
-import org.australis.catalog.metadata.TableEntry;
-import org.australis.core.value.Values;
-import java.util.Map;
-import org.australis.ingest.log.LogEntry;
-import org.australis.core.schema.Schema;
-import java.util.List;
-import org.australis.ingest.log.StreamSet;
-import org.australis.ingest.PartitionView;
-import org.australis.core.schema.TableDefinition;
-import org.australis.testkit.SimulatedWorld;
-import org.australis.core.batch.Batch;
-import java.util.HashSet;
-import org.junit.jupiter.api.Test;
-import java.util.Optional;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.END;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.ingest.log.SegmentDigest.BYTEWISE_VERSION;
 import static org.australis.ingest.log.SegmentDigest.CURRENT_VERSION;
 
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchBuilder;
+import org.australis.core.batch.RowHash;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.value.Values;
+import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.StreamSet;
+import org.australis.ingest.state.StreamSpan;
+import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.api.Test;
+
 /** A log whose segment {@code [n, n + 1)} has the bytewise digest before {@link #UPGRADE_TIME}. */
 class DigestVersionTest {
     private static final TableDefinition TABLE = new TableDefinition(
             "events",
             Schema.of(new Field("ts", DataType.TIMESTAMP), new Field("name", DataType.VARCHAR.withNullable(true))),
-            false, 0, -1, -1, Map.of());
+            false,
+            0,
+            -1,
+            -1,
+            Map.of());
     private static final StreamSet STREAMS = StreamSet.fromIndexes(0);
     private static final int UPGRADE_TIME = 10;
     private static final String NAME = "FRB 20121102A";
 
     private final SimulatedWorld world = new SimulatedWorld(1);
-    private final PartitionStore store = new PartitionStore(world.addProcess("node", "region").start(), "copy", TABLE, 4 << 10);
+    private final PartitionStore store =
+            new PartitionStore(world.addProcess("node", "region").start(), "copy", TABLE, 4 << 10);
 
     @Test
     void aResendIsComparedWithSegmentsOfBothVersions() {
         commitSegments();
         for (int from = UPGRADE_TIME - 2; from <= UPGRADE_TIME; from++) {
             StreamSpan part = new StreamSpan(STREAMS, from, from + 2);
-            assertThat(store.hasEqualRows(part, createSegment(from, from + 2, NAME))).isTrue();
-            assertThat(store.hasEqualRows(part, createSegment(from, from + 2, "other"))).isFalse();
+            assertThat(store.hasEqualRows(part, createSegment(from, from + 2, NAME)))
+                    .isTrue();
+            assertThat(store.hasEqualRows(part, createSegment(from, from + 2, "other")))
+                    .isFalse();
         }
     }
 
@@ -88,7 +95,9 @@ class DigestVersionTest {
                 }
             }
         }
-        assertThat(names.stream().map(name -> createSegment(0, 1, name).segment().digest())).doesNotHaveDuplicates();
+        assertThat(names.stream()
+                        .map(name -> createSegment(0, 1, name).segment().digest()))
+                .doesNotHaveDuplicates();
     }
 
     private Optional<Boolean> compareTrimmedRows(int from, String name) {
@@ -97,7 +106,8 @@ class DigestVersionTest {
 
     private void commitSegments() {
         store.append(
-                EncodedEntry.encode(new LogEntry.StreamCreation(List.of(new TableEntry.Stream("a", "", "region", 0, 0)))),
+                EncodedEntry.encode(
+                        new LogEntry.StreamCreation(List.of(new TableEntry.Stream("a", "", "region", 0, 0)))),
                 null,
                 PartitionView.NO_ORIGIN);
         for (int time = 0; time < 500; time++) {

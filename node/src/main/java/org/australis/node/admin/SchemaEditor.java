@@ -1,7 +1,5 @@
 package org.australis.node.admin;
 
-import org.australis.core.value.Durations;
-
 import java.util.List;
 import org.australis.catalog.CatalogKind;
 import org.australis.catalog.metadata.DroppedTableEntry;
@@ -21,6 +19,7 @@ import org.australis.core.AustralisException.Code;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.TableChanges;
 

@@ -151,7 +151,8 @@ class AdminServiceTest {
             cluster.world.runFor(8 * SECOND);
             nodes.forEach(node -> cluster.world.getProcess(node).resume());
         }
-        assertThat(cluster.await(response).results().getFirst().message()).isEqualTo("created table events; it keeps 7d of event time, which the option retention changes");
+        assertThat(cluster.await(response).results().getFirst().message())
+                .isEqualTo("created table events; it keeps 7d of event time, which the option retention changes");
     }
 
     @Test

@@ -1,8 +1,5 @@
 package org.australis.sql.statement;
 
-import org.australis.engine.plan.QueryPlan;
-
-import org.australis.sql.time.DefaultKeyAnalysis;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +15,7 @@ import org.australis.engine.plan.FallbackMode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.plan.UpsertLog;
 import org.australis.sql.syntax.Position;
+import org.australis.sql.time.DefaultKeyAnalysis;
 
 /**
  * The options of CREATE QUERY, with the defaults applied.
