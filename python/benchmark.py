@@ -70,7 +70,10 @@ def measure_alerts(cluster: LocalCluster, client: australis.Client, query: str, 
             values = [alert.values["snr"] for alert in alerts if alert.type == "confirmed"]
         assert values == frame["snr"][:row_count].tolist()
 
-    for options, row_count in (([], ITERATED_ROW_COUNT), (["--from", "beginning", "--exec", "true"], STATE_FILE_ROW_COUNT)):
+    for options, row_count in (
+        ([], ITERATED_ROW_COUNT),
+        (["--from", "beginning", "--exec", "true"], STATE_FILE_ROW_COUNT),
+    ):
         state_file, until = cluster.directory / f"{query}-{row_count}.state", frame["ts"][row_count].isoformat()
         with report_rate(" ".join(["subscribe --state", *options]), row_count):
             output = cluster.run_command("subscribe", query, "--state", state_file, "--until", until, *options)

@@ -30,7 +30,7 @@ def get_child_cpu_seconds():
 
 
 class Benchmark:
-    """Configurations: flink, or INPUT-rN[-pN], where INPUT is kafka or client, r is `replicas` and p is `parallelism`."""
+    """Configurations: flink, flink-kafka, or INPUT-rN[-pN], where INPUT is kafka or client, r is `replicas` and p is `parallelism`."""
 
     def __init__(self, stack, directory, arguments):
         self.run_count = 0
@@ -52,7 +52,12 @@ class Benchmark:
             with open(path, "rb") as lines:
                 self.row_counts[table] = sum(1 for _ in lines)
 
-    def run_flink(self, query, sink="'connector' = 'blackhole'"):
+    def run_flink(self, query, configuration):
+        self.run_count += 1
+        sink = "'connector' = 'blackhole'"
+        if configuration == "flink-kafka":
+            self.kafka.load_topic(f"results_{self.run_count}", PARTITION_COUNT, "/dev/null")
+            sink = f"'connector' = 'kafka', 'topic' = 'results_{self.run_count}', 'properties.bootstrap.servers' = '{self.kafka.address}', 'format' = 'json'"
         statements = [
             f"CREATE TABLE {table} ({TABLE_COLUMNS[table]}, WATERMARK FOR `dateTime` AS `dateTime` - INTERVAL '1' SECOND) WITH ("
             f"'connector' = 'kafka', 'topic' = '{table}', 'properties.bootstrap.servers' = '{self.kafka.address}', 'format' = 'json', "
@@ -123,14 +128,14 @@ class Benchmark:
     def run_trial(self, name, configuration):
         query = QUERIES[name]
         try:
-            result = self.run_flink(query) if configuration == "flink" else self.run_australis(query, configuration)
+            result = self.run_flink(query, configuration) if configuration.startswith("flink") else self.run_australis(query, configuration)
         except (RuntimeError, TimeoutError) as error:
             result = {"error": str(error)}
         return {"query": name, "configuration": configuration, "event_count": sum(self.row_counts[table] for table in query.tables), **result}
 
 
 def print_summary(trials):
-    """Prints medians. A ratio above 1 favours Australis."""
+    """Prints medians. A ratio above 1 favours Australis. The baseline is flink-kafka if that has run before, or else flink."""
     medians, ratios = {}, {}
     for key in dict.fromkeys((trial["query"], trial["configuration"]) for trial in trials if "error" not in trial):
         runs = [trial for trial in trials if (trial["query"], trial["configuration"]) == key and "error" not in trial]
@@ -139,7 +144,7 @@ def print_summary(trials):
         medians[key] = statistics.median(rates), sum(costs.values())
         line = f"{key[0]:4} {key[1]:13} {len(runs)} runs {medians[key][0]:6.0f}k events/s ({min(rates):.0f}-{max(rates):.0f}) "
         line += f"{medians[key][1]:5.2f} CPU-s per million (" + ", ".join(f"{part} {cost:.2f}" for part, cost in costs.items()) + ")"
-        if key[1] != "flink" and (baseline := medians.get((key[0], "flink"))):
+        if not key[1].startswith("flink") and (baseline := medians.get((key[0], "flink-kafka")) or medians.get((key[0], "flink"))):
             ratios.setdefault(key[1], []).append((medians[key][0] / baseline[0], baseline[1] / medians[key][1]))
             line += " rate ratio {:.2f}, CPU ratio {:.2f}".format(*ratios[key[1]][-1])
         print(line)
