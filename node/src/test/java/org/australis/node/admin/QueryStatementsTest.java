@@ -61,6 +61,12 @@ class QueryStatementsTest {
     }
 
     @Test
+    void theDefaultKeyOmitsTheAggregatesOfAnIdentifiedGroup() {
+        cluster.executeSql(createSchema(1) + "CREATE QUERY q AS " + SELECT.replace("SELECT site", "SELECT window_end, site"));
+        assertThat(cluster.await(cluster.client.describeQuery("q")).keyColumns()).containsExactly(0, 1);
+    }
+
+    @Test
     void dropKeepsTheRecordUntilPurgeAndIdsAreNotReused() {
         String createQuery = "CREATE QUERY q AS " + SELECT;
         cluster.executeSql(createSchema(1) + createQuery);
