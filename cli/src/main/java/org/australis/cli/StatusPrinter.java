@@ -50,6 +50,18 @@ final class StatusPrinter {
             output.println();
             printQueries(status.queries());
         }
+        printDeprioritizedQueries(status.queries());
+    }
+
+    private void printDeprioritizedQueries(List<ClusterStatus.QueryStatus> queries) {
+        for (ClusterStatus.QueryStatus query : queries) {
+            query.fragments().stream()
+                    .filter(fragment -> fragment.cost().deprioritized())
+                    .map(fragment -> query.name() + " runs last on the saturated node " + fragment.node()
+                            + ", where it uses " + fragment.cost().queryCores() + " cores")
+                    .distinct()
+                    .forEach(output::println);
+        }
     }
 
     void printQueryDetails(ClusterStatus status) {
@@ -73,6 +85,7 @@ final class StatusPrinter {
                         .flatMap(query -> query.fragments().stream())
                         .map(StatusPrinter::formatFragment)
                         .toList());
+        printDeprioritizedQueries(status.queries());
     }
 
     /** Prints nothing if no expression of {@code query} has failed. */
@@ -203,7 +216,10 @@ final class StatusPrinter {
                 formatState(fragment.state(), fragment.correction()),
                 Timestamps.format(fragment.stableFrontier()),
                 Timestamps.format(fragment.liveFrontier()),
-                Math.ceilDiv(fragment.stateBytes(), 1024) + " KiB",
+                Math.ceilDiv(fragment.stateBytes(), 1024) + " KiB"
+                        + (fragment.fileBytes() == 0
+                                ? ""
+                                : " + " + Math.ceilDiv(fragment.fileBytes(), 1 << 20) + " MiB on disk"),
                 String.valueOf(fragment.errorCount()),
                 describeFragmentWait(fragment));
     }

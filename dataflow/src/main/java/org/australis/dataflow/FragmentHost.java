@@ -103,7 +103,9 @@ public final class FragmentHost {
                 consumerCheckpoints,
                 readerLeases,
                 resources.largeOutputSlots(),
-                new StateCopyQueue(endpoint.environment()));
+                resources.shares(),
+                new StateCopyQueue(endpoint.environment()),
+                fileTransfer);
         inputServer = new InputServer(endpoint, partitions, this::listTableStreams, this::recordInputCheckpoint);
         input = new InputService(endpoint, catalog);
         replay = new ReplayService(endpoint, input.getCommittedInput(), resources.meter(), queries);
@@ -127,6 +129,7 @@ public final class FragmentHost {
                                 this,
                                 scheduler,
                                 replicaServices.stateCopies(),
+                                fileTransfer,
                                 endpoint.capacities().blockBytes()));
         fileTransfer.start();
         inputServer.start();
@@ -134,7 +137,11 @@ public final class FragmentHost {
         fallbackHeads.start();
         Futures.addCallbacks(
                 inputServer.awaitFirstSubscription(), firstScan::complete, firstScan::completeExceptionally);
-        LoadMeter meter = new LoadMeter(endpoint.environment().clock());
+        LoadMeter meter = new LoadMeter(
+                endpoint.environment().clock(),
+                resources.shares(),
+                Objects.requireNonNullElse(
+                        endpoint.config().getNode(endpoint.name()).cores(), scheduler.getCoreCount()));
         endpoint.rpc()
                 .register(
                         MeasuredLoad.MEASURE_LOAD,

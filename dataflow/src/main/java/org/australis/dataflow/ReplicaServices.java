@@ -1,7 +1,9 @@
 package org.australis.dataflow;
 
+import org.australis.dataflow.step.CpuShares;
 import org.australis.dataflow.step.WorkerSlots;
 import org.australis.transport.Endpoint;
+import org.australis.transport.file.FileTransfer;
 
 /** What the stage replicas of one node share. */
 record ReplicaServices(
@@ -12,4 +14,6 @@ record ReplicaServices(
         ConsumerCheckpoints consumerCheckpoints,
         ReaderLeases readerLeases,
         WorkerSlots largeStepSlots,
-        StateCopyQueue stateCopies) {}
+        CpuShares shares,
+        StateCopyQueue stateCopies,
+        FileTransfer fileTransfer) {}

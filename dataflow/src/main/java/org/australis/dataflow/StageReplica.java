@@ -18,6 +18,7 @@ import org.australis.dataflow.stage.StageOutput;
 import org.australis.dataflow.stage.StageRun;
 import org.australis.dataflow.stage.StageRuntime;
 import org.australis.dataflow.step.CostMeter;
+import org.australis.dataflow.step.CpuShares;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.feed.FeedState;
@@ -35,6 +36,8 @@ final class StageReplica implements MemoryGuard.Replica {
     private final DeployedQuery query;
     private final FragmentId id;
     private final CostMeter costMeter;
+    private final ReplicaFiles files;
+    private final CpuShares shares;
     private final ReplicaStore store;
     private final ReplicaOutput output;
     private final ReplicaLifecycle lifecycle;
@@ -53,13 +56,16 @@ final class StageReplica implements MemoryGuard.Replica {
 
     StageReplica(ReplicaServices services, StageRuntime runtime, DeployedQuery query, FragmentId id) {
         endpoint = services.endpoint();
+        shares = services.shares();
         this.query = query;
         this.id = id;
-        StateLoader loader = new StateLoader(query, id);
+        files = new ReplicaFiles(endpoint.environment(), id);
+        StateLoader loader = new StateLoader(query, id, files.getStoreFiles());
         costMeter = loader.getProgram().costMeter();
         ReplicaStore.Recovered recovered = ReplicaStore.recover(
                 endpoint.storage(),
                 id,
+                files,
                 Collections.nCopies(
                         query.countOutputs(id.toStep()), loader.getProgram().start()),
                 endpoint.capacities());
@@ -83,7 +89,13 @@ final class StageReplica implements MemoryGuard.Replica {
                 checkpoints,
                 this::releaseResources);
         capturer = new StateCapturer(lifecycle, loader, output, checkpoints);
-        recovery = new ReplicaRecovery(endpoint, services.stateCopies(), query, id, checkpoint != null);
+        recovery = new ReplicaRecovery(
+                endpoint,
+                services.stateCopies(),
+                new StateFileFetcher(services.fileTransfer(), files),
+                query,
+                id,
+                checkpoint != null);
         repairer = new OutputRepairer(
                 endpoint,
                 query,
@@ -153,6 +165,9 @@ final class StageReplica implements MemoryGuard.Replica {
             pollRun(run);
         }
         if (!isClosed()) {
+            files.poll(this::onFailure);
+        }
+        if (!isClosed()) {
             repairer.poll();
             pollRecovery();
             checkpoints.setMinPeriod(computeCheckpointPeriod());
@@ -201,6 +216,7 @@ final class StageReplica implements MemoryGuard.Replica {
 
     void scrubOutput() {
         repairer.scrubOutput();
+        files.scrubNextPages();
     }
 
     void repeatCheckpointReport() {
@@ -231,6 +247,7 @@ final class StageReplica implements MemoryGuard.Replica {
                 store.computeRetainedFrom(),
                 status.missing(),
                 state.stableState().getStateBytes(),
+                state.stableState().getFileBytes(),
                 state.stableState().getErrorCount(),
                 run != null && run.isInputTrimmed()
                         ? ClusterStatus.FragmentStatus.TRIMMED_INPUT
@@ -242,7 +259,7 @@ final class StageReplica implements MemoryGuard.Replica {
                                 loggedFrontier, run == null ? loggedFrontier : lifecycle.getStableFrontier()),
                 damageStart != Timestamps.END,
                 status.state() == FeedState.CORRECTING ? correction.estimateCorrection() : null,
-                costMeter.getCost());
+                costMeter.getCost(shares));
     }
 
     OpenSessions.Replica getOpenSessions() {

@@ -165,8 +165,10 @@ public final class PipelineCompiler {
             case PlanNode.UpdateIndex index -> () -> new UpdateIndexOperator(index, options.storeFiles());
             case PlanNode.StartFilter _ -> () -> new StartFilterOperator(queryStart);
             case PlanNode.IntervalJoin join ->
-                join.limit() == null ? IntervalJoinOperator.compile(join) : LookupJoinOperator.compile(join);
-            case PlanNode.TemporalJoin join -> LookupJoinOperator.compile(join);
+                join.limit() == null
+                        ? IntervalJoinOperator.compile(join, options.storeFiles())
+                        : LookupJoinOperator.compile(join, options.storeFiles());
+            case PlanNode.TemporalJoin join -> LookupJoinOperator.compile(join, options.storeFiles());
             case PlanNode.ReferenceJoin join -> ReferenceJoinOperator.compile(join, getReferenceTable(join.table()));
         };
     }

@@ -1,6 +1,7 @@
 package org.australis.dataflow.chain;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -8,8 +9,10 @@ import java.util.function.Supplier;
 import org.australis.dataflow.feed.Label;
 import org.australis.dataflow.stage.BufferedPipeline;
 import org.australis.dataflow.step.Bucket;
+import org.australis.dataflow.step.CpuShares;
 import org.australis.dataflow.step.EncodedBucket;
 import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.QueryLoad;
 import org.australis.dataflow.step.StepCostEstimator;
 import org.australis.dataflow.step.StepResources;
 import org.australis.dataflow.step.WorkMeter;
@@ -50,6 +53,7 @@ final class ChunkRunner {
                         limit,
                         continuesScanSteps ? 0 : rowCount));
         runningPipeline = pipeline.getPipeline();
+        long requestNanos = context.getNowNanos();
         return startComputation(
                         () -> computeChunk(pipeline, input, limit, label, false), rowCount, pipeline.getCursor(), limit)
                 .thenCompose(chunk -> chunk.isPresent()
@@ -66,6 +70,12 @@ final class ChunkRunner {
                     }
                     runningPipeline = null;
                     cost.recordStep(rowCount, chunk.orElseThrow().durationNanos());
+                    resources
+                            .shares()
+                            .recordStep(
+                                    program.costMeter().getQueryLoad(),
+                                    requestNanos,
+                                    chunk.orElseThrow().durationNanos());
                     program.costMeter()
                             .recordChunk(
                                     continuesScanSteps ? 0 : rowCount,
@@ -85,6 +95,9 @@ final class ChunkRunner {
     private CompletableFuture<Optional<Chunk>> startComputation(
             Supplier<Optional<Chunk>> computation, int rowCount, long from, long to) {
         long startNanos = context.getNowNanos();
+        if (Objects.requireNonNull(runningPipeline).mayBlock()) {
+            return context.resources().liveSlots().runInSlot(startNanos, false, computation);
+        }
         if (context.loopBudget().canRunStep(cost.estimateNanos(rowCount, from, to))) {
             CompletableFuture<Optional<Chunk>> result = CompletableFuture.supplyAsync(computation, Runnable::run);
             context.loopBudget().recordStep(context.getNowNanos() - startNanos);
@@ -92,15 +105,21 @@ final class ChunkRunner {
         }
         long estimatedNanos = cost.estimateTypicalNanos(rowCount, from, to);
         WorkerSlots slots = context.resources().liveSlots();
+        CpuShares shares = context.resources().shares();
+        QueryLoad load = program.costMeter().getQueryLoad();
+        long order = shares.computeOrder(load, startNanos);
+        if (shares.checkAboveShare(load, estimatedNanos)) {
+            return context.resources().deprioritizedSlots().runInSlot(order, false, computation);
+        }
         return slots.canQueueStep(estimatedNanos)
                 ? slots.queueStep(
                         estimatedNanos,
-                        startNanos,
+                        order,
                         false,
                         computation,
                         chunk -> chunk.map(value -> value.output().estimateBytes())
                                 .orElse(0L))
-                : slots.runInSlot(startNanos, false, computation);
+                : slots.runInSlot(order, false, computation);
     }
 
     private Optional<Chunk> computeChunk(

@@ -14,6 +14,7 @@ import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.QueryOwner;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
@@ -28,12 +29,14 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.step.CostMeter;
 import org.australis.dataflow.step.FragmentProgram;
+import org.australis.dataflow.step.QueryLoad;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.ScanSelections;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.store.StoreFiles;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,7 @@ public final class DeployedQuery {
 
     private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
     private final Map<Integer, Selection> selections = new HashMap<>();
+    private final QueryLoad load;
     private QueryEntry entry;
     private QueryFailures failures;
 
@@ -72,7 +76,13 @@ public final class DeployedQuery {
         this.capacities = capacities;
         this.catalog = catalog;
         this.entry = entry;
+        QueryOwner owner = entry.settings().owner();
+        load = new QueryLoad(entry.maxDelayNanos(), owner == null ? Double.POSITIVE_INFINITY : owner.maxCores());
         failures = new QueryFailures(entry, List.of());
+    }
+
+    public QueryLoad getLoad() {
+        return load;
     }
 
     public Catalog getCatalog() {
@@ -315,30 +325,35 @@ public final class DeployedQuery {
 
     /** Returns a program that shares no mutable state with any other, so that it can run on any thread. */
     public FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity) {
-        return compile(step, identity, entry.computeInputStart(step));
+        return compile(step, identity, null);
     }
 
-    /** Returns a program that reads no input before {@code inputStart}. */
-    public FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity, long inputStart) {
+    /** Returns a program that moves large keyed state to {@code files}. */
+    public FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity, @Nullable StoreFiles files) {
         return new FragmentProgram(
                 step.scan()
                         ? entry.name() + "/scan-" + (step.index() + 1) + "/" + identity.region()
                         : identity.fragment(),
-                createFactory(step),
-                () -> createFactory(step),
-                inputStart,
+                createFactory(step, files),
+                () -> createFactory(step, files),
+                entry.computeInputStart(step),
                 getStep(step).lookback(),
                 identity,
                 capacities.stepRowCount(),
                 getStep(step).outputKeys(),
                 countOutputs(step),
-                new CostMeter());
+                new CostMeter(load));
     }
 
-    private PipelineFactory createFactory(QueryPlan.StageInput step) {
+    private long computeQuotaBytes() {
+        QueryOwner owner = entry.settings().owner();
+        return Math.min(capacities.getFragmentQuotaBytes(), owner == null ? Long.MAX_VALUE : owner.maxMemoryBytes());
+    }
+
+    private PipelineFactory createFactory(QueryPlan.StageInput step, @Nullable StoreFiles files) {
         try {
             PipelineOptions options = new PipelineOptions(
-                    entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes(), isStateScarce);
+                    entry.start(), loadReferenceTables(), computeQuotaBytes(), isStateScarce, files);
             return step.scan()
                     ? PipelineCompiler.compileScan(entry.plan(), step.index(), options)
                     : PipelineCompiler.compile(getStep(step).root(), options);

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -91,9 +92,13 @@ public final class HistoryReader {
         return keyStarts.size() - 1;
     }
 
-    /** Returns the rows that have {@code key}, in their order. */
+    /** Returns the ascending indexes of the rows that have {@code key}. */
+    public int[] listRows(int key) {
+        return Arrays.copyOfRange(sortedRows, keyStarts.getInt(key), keyStarts.getInt(key + 1));
+    }
+
     public Batch gatherRows(int key) {
-        int[] keyRows = Arrays.copyOfRange(sortedRows, keyStarts.getInt(key), keyStarts.getInt(key + 1));
+        int[] keyRows = listRows(key);
         return rows.gather(keyRows, keyRows.length);
     }
 
@@ -161,10 +166,24 @@ public final class HistoryReader {
                 break;
             }
             if (run.summary.minTime() < to && run.loadIndex().mayContain(hash)) {
-                scanRun(getBlockReader(index), hash, row);
+                BlockReader reader = getBlockReader(index);
+                if (reader.shouldPrefetch()) {
+                    reader.prefetchBlocks(IntStream.range(key, getKeyCount()).mapToLong(this::getHash));
+                }
+                scanRun(reader, hash, row);
             }
         }
         return entryOffsets.size() - previousEntryCount;
+    }
+
+    /** Returns the time of the entry that was collected last, which is the earliest one of its read. */
+    public long getLastEntryTime() {
+        return entryTimes.getLong(entryTimes.size() - 1);
+    }
+
+    /** Returns the encoded size of the collected entries. */
+    public int getEntryBytes() {
+        return entryByteCount;
     }
 
     /** Removes what the last call of {@link #readEntries} has collected. */
@@ -204,7 +223,7 @@ public final class HistoryReader {
     }
 
     private void scanRun(BlockReader reader, long hash, int row) {
-        int block = reader.index.findBlock(hash, to);
+        int block = reader.findBlock(hash, to);
         do {
             reader.loadBlock(block++);
         } while (scanBlock(reader, hash, keys.offsets[row], keys.offsets[row + 1] - keys.offsets[row])
@@ -218,7 +237,9 @@ public final class HistoryReader {
         byte[] bytes = reader.bytes;
         long keyPrefix = EntryCodec.getPrefix(keys.bytes, keyOffset, keyLength);
         boolean hasMatch = false;
-        for (int offset = reader.start; reader.hasEntryAt(offset); offset = EntryCodec.findEnd(bytes, offset)) {
+        for (int offset = reader.findScanStart(hash);
+                reader.hasEntryAt(offset);
+                offset = EntryCodec.findEnd(bytes, offset)) {
             int keyStart = EntryCodec.skipLength(bytes, offset);
             // The prefix includes the key's length.
             if (EntryCodec.getPrefix(bytes, keyStart, keyLength) == keyPrefix
@@ -238,7 +259,7 @@ public final class HistoryReader {
                 if (time < to && !collectEntry(bytes, offset, time)) {
                     return false;
                 }
-            } else if (hasMatch && EntryCodec.hashKey(bytes, keyStart, EntryCodec.findEnd(bytes, keyStart)) != hash) {
+            } else if (hasMatch && EntryCodec.hashEntry(bytes, offset) != hash) {
                 return false;
             }
         }

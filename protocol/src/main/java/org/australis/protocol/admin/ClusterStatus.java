@@ -197,15 +197,26 @@ public record ClusterStatus(
      * @param inputRowCount an estimate
      * @param computeNanos the elapsed time of its steps
      * @param latencyNanos the age of the oldest input of its last live output, when that was produced; null before any
+     * @param queryCores the threads that the live steps of its whole query have recently kept busy on its node
+     * @param deprioritized whether the node is saturated, and runs the query last because it uses more than its share
      */
     public record Cost(
-            long inputRowCount, long computeNanos, @Nullable Long latencyNanos) {}
+            long inputRowCount,
+            long computeNanos,
+            @Nullable Long latencyNanos,
+            double queryCores,
+            boolean deprioritized) {
+        public Cost(long inputRowCount, long computeNanos, @Nullable Long latencyNanos) {
+            this(inputRowCount, computeNanos, latencyNanos, 0, false);
+        }
+    }
 
     /**
      * One replica of a fragment.
      *
      * @param checkpointTime the time up to which its output is durable, and its state too unless it has stopped
      * @param retainedFrom the time before which its output is trimmed
+     * @param stateBytes the size of its stable state on the heap, to which that in files adds {@code fileBytes}
      * @param errorCount expression evaluations that failed and yielded NULL
      * @param failure why the replica has stopped, or empty
      * @param finished whether it will never read input again
@@ -226,6 +237,7 @@ public record ClusterStatus(
             long retainedFrom,
             List<MissingInput> missing,
             long stateBytes,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long fileBytes,
             long errorCount,
             String failure,
             boolean finished,

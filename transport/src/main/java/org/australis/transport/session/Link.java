@@ -176,6 +176,11 @@ final class Link {
         return timeouts.getFailureTimeoutNanos(dialer != null && trafficClass.detectsStalls());
     }
 
+    /** Returns how long the dialer keeps the link without a session. */
+    long getIdleTimeoutNanos() {
+        return stripes == null ? timeouts.getIdleTimeoutNanos() : stripes.getIdleTimeoutNanos();
+    }
+
     Path addPath(Transport.Connection connection, Path.Kind kind) {
         Path path = createPath(connection, kind);
         paths.addPath(path);
@@ -429,6 +434,9 @@ final class Link {
     private Path createPath(Transport.Connection connection, Path.Kind kind) {
         if (trafficClass == TrafficClass.BULK) {
             connection.deliverInBackground();
+            if (messenger.isNodeOfOtherRegion(peerName)) {
+                connection.optimizeForThroughput();
+            }
         } else if (trafficClass.detectsStalls() && principal.role() == Role.NODE) {
             // A node has a LIVE link to most others, and all that a poll reads stays in memory until its turn.
             connection.raiseReadLimit(messenger.getCreditBytes() / (trafficClass == TrafficClass.LIVE ? 4 : 1));

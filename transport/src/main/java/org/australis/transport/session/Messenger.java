@@ -1,6 +1,7 @@
 package org.australis.transport.session;
 
 import java.util.function.Function;
+import org.australis.core.config.ClusterConfig;
 
 /** Opens and accepts sessions. */
 public interface Messenger {
@@ -27,4 +28,10 @@ public interface Messenger {
     long getObserverNanos();
 
     LinkStatistics getStatistics();
+
+    /** Any thread may call it. */
+    ClusterConfig getConfig();
+
+    /** See {@link ClusterConfig#adoptNodes}. */
+    void adoptNodes(ClusterConfig later);
 }
