@@ -62,8 +62,10 @@ class QueryStatementsTest {
 
     @Test
     void theDefaultKeyOmitsTheAggregatesOfAnIdentifiedGroup() {
-        cluster.executeSql(createSchema(1) + "CREATE QUERY q AS " + SELECT.replace("SELECT site", "SELECT window_end, site"));
-        assertThat(cluster.await(cluster.client.describeQuery("q")).keyColumns()).containsExactly(0, 1);
+        cluster.executeSql(
+                createSchema(1) + "CREATE QUERY q AS " + SELECT.replace("SELECT site", "SELECT window_end, site"));
+        assertThat(cluster.await(cluster.client.describeQuery("q")).keyColumns())
+                .containsExactly(0, 1);
     }
 
     @Test
