@@ -15,13 +15,14 @@ import org.australis.engine.plan.FallbackMode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.plan.UpsertLog;
 import org.australis.sql.syntax.Position;
+import org.australis.sql.time.DefaultKeyAnalysis;
 
 /**
  * The options of CREATE QUERY, with the defaults applied.
  *
  * @param regions the regions that each get a whole chain, or empty if the cluster chooses
  * @param boundary the exact boundary of a replacement, or empty if the statement chooses it
- * @param keyTerms the text of each {@link KeyTerm}; empty for all columns
+ * @param keyTerms the text of each {@link KeyTerm}; empty for the default key
  * @param retentionNanos {@code Timestamps.END} if unlimited
  * @param keyPosition the position of the {@code key} option's value
  * @param declaredOptions the text of each given option by lower-case name
@@ -41,7 +42,10 @@ public record QueryOptions(
     /** Returns the indexes of the key columns in the result of {@code plan}. A materialized view has its own. */
     public List<Integer> resolveKeyColumns(QueryPlan plan) {
         UpsertLog log = plan.upsertLog();
-        return log == null ? resolveKeyColumns(plan.schema()) : log.keyColumns();
+        if (log != null) {
+            return log.keyColumns();
+        }
+        return keyTerms.isEmpty() ? DefaultKeyAnalysis.deriveKeyColumns(plan) : resolveKeyColumns(plan.schema());
     }
 
     /** Returns the indexes of the columns that the option key names. */
