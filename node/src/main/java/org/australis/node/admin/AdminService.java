@@ -73,6 +73,7 @@ public final class AdminService {
     private final ChangeConfirmer confirmer;
     private final ScriptRunner scriptRunner;
     private final RecentScripts scripts;
+    private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
     private final FallbackPlacement fallbackPlacement;
 
     public AdminService(
@@ -83,6 +84,7 @@ public final class AdminService {
         this.endpoint = endpoint;
         this.budget = MemoryBudget.createHeapShare("the scripts and reference tables", endpoint.heap(), 8);
         this.catalog = catalog;
+        this.statusFetcher = statusFetcher;
         this.scripts = new RecentScripts(endpoint.scheduler());
         this.fallbackPlacement = new FallbackPlacement(endpoint.config());
         this.committer = new DraftCommitter(catalog, endpoint.scheduler());
@@ -203,8 +205,8 @@ public final class AdminService {
                 () -> committer.commitDraft(draft -> {
                     endpoint.authenticator()
                             .requireValidToken(resolveTokenHash(caller.principal(), request.tokenHash()));
-                    return endpoint.scheduler()
-                            .offload(() -> ReferenceTableLoader.loadTable(request, draft))
+                    return ReferenceTableLoader.loadTable(
+                                    request, new ReferenceReloader(endpoint, catalog, statusFetcher, draft))
                             .thenCompose(
                                     response -> caller.check().requireWaiting().thenApply(_ -> response));
                 }));
