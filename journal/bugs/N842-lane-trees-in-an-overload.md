@@ -37,3 +37,14 @@ A count of the WAN bytes in seed 118, during its CPU shortage, had two causes. N
 
 With the fix, seed 118 went from 1.47 to 1.25 times the healthy bytes. In a real partial split, a node that is behind in reading gets the lost frames one relayed round trip later.
 The tests are `PathSwitchTest.dialerThatIsBehindInReadingGetsNoCopiesThroughARelay` and `OverloadSimulationTest.slowNodesGetNoCopiesOfTheirFramesThroughRelays`.
+
+## Seed 114 by message type
+
+| Messages | Bytes during the cold start, relative to the healthy rate | Share of the healthy bytes |
+|---|---|---|
+| Live spans, with or without rows | 2.9 | 7% |
+| Progress of members | 4.8 | 2% |
+| Offers of lanes | 2.5 | 4% |
+
+A search of two members instead of all, whenever the sources still reach the main member, lowered the first two by a tenth. The total went from 1.39 to 1.45 in seed 114, and from 1.25 to 1.17 in seed 115.
+That is within the effect of the schedule, so it was not kept. Unrelated commits also move both seeds into and out of [N461](N461-stalled-in-an-overload.md), and seed 115 across this budget.
