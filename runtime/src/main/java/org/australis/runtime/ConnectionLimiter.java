@@ -1,6 +1,7 @@
 package org.australis.runtime;
 
 import io.netty.channel.Channel;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -9,7 +10,9 @@ public final class ConnectionLimiter {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionLimiter.class);
 
     private final int maxConnectionCount;
-    private int connectionCount;
+    /** A channel can close on another thread than the one that admits it. */
+    private final AtomicInteger connectionCount = new AtomicInteger();
+
     private boolean isRefusing;
 
     public ConnectionLimiter(int maxConnectionCount) {
@@ -17,13 +20,13 @@ public final class ConnectionLimiter {
     }
 
     public int getConnectionCount() {
-        return connectionCount;
+        return connectionCount.get();
     }
 
     /** Counts {@code channel} until it closes, or closes it and returns false. Consecutive refusals are logged once. */
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the close.
     public boolean tryAdmit(Channel channel) {
-        if (connectionCount >= maxConnectionCount) {
+        if (connectionCount.get() >= maxConnectionCount) {
             if (!isRefusing) {
                 LOGGER.warn(
                         "Refusing connections at {}, which has its limit of {}",
@@ -35,8 +38,8 @@ public final class ConnectionLimiter {
             return false;
         }
         isRefusing = false;
-        connectionCount++;
-        channel.closeFuture().addListener(_ -> connectionCount--);
+        connectionCount.incrementAndGet();
+        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
         return true;
     }
 }

@@ -60,6 +60,7 @@ final class NettyEventLoop implements Scheduler {
     private final Clock clock;
     private final Thread thread;
     private final ManualIoEventLoop ioLoop;
+    private final IoThreads ioThreads;
     private final StallDetector stallDetector;
     private final ExecutorService offloadPool;
     private final BackgroundWorkers backgroundWorkers;
@@ -93,6 +94,7 @@ final class NettyEventLoop implements Scheduler {
         thread = new FastThreadLocalThread(() -> FatalErrors.runWithHandler(this::fail, this::runUntilStopped), name);
         thread.setDaemon(true);
         ioLoop = new ManualIoEventLoop(thread, NettyTransports.createIoHandlerFactory());
+        ioThreads = new IoThreads(name, ioLoop);
         stallDetector = new StallDetector(clock, thread, LOGGER::warn);
         offloadPool = ThreadPools.createPool(name + "-offload", OFFLOAD_THREAD_COUNT);
         backgroundWorkers = new BackgroundWorkers(name + "-backlog");
@@ -107,6 +109,10 @@ final class NettyEventLoop implements Scheduler {
 
     ManualIoEventLoop getIoLoop() {
         return ioLoop;
+    }
+
+    IoThreads getIoThreads() {
+        return ioThreads;
     }
 
     LoopStatistics getStatistics() {
@@ -342,7 +348,12 @@ final class NettyEventLoop implements Scheduler {
             return;
         }
         lastPollNanos = clock.monotonicNanos();
-        if (!tasks.isEmpty() || !computations.isEmpty() || !backgroundTasks.isEmpty()) {
+        waitForSockets();
+        ioThreads.runEvents();
+    }
+
+    private void waitForSockets() {
+        if (!tasks.isEmpty() || !computations.isEmpty() || !backgroundTasks.isEmpty() || ioThreads.hasEvents()) {
             ioLoop.runNow();
             return;
         }
@@ -469,6 +480,7 @@ final class NettyEventLoop implements Scheduler {
         stallDetector.close();
         offloadPool.shutdownNow();
         stepWorkers.close();
+        ioThreads.close();
         ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         while (!ioLoop.isTerminated()) {
             ioLoop.runNow();

@@ -18,6 +18,8 @@ import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.Future;
 import java.net.ConnectException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -56,6 +58,12 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Transp
 
     private boolean connected;
     private boolean flushQueued;
+
+    /** Whether Netty's callbacks may run on one of the {@link IoThreads}, where they must touch only {@link #readBuffers}. */
+    private boolean isOnIoThread;
+
+    /** What the channel's thread has read in its current poll, if that is not the event loop. */
+    private List<ByteBuf> readBuffers = new ArrayList<>();
 
     /** Whether the loop has {@link #shutdownTask}. */
     private boolean isRegistered;
@@ -203,7 +211,11 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Transp
 
     @Override
     public void optimizeForThroughput() {
-        NettyTransports.trySelectBbr(Objects.requireNonNull(channel));
+        if (!isOnIoThread && connected) {
+            isOnIoThread = true;
+            NettyTransports.trySelectBbr(Objects.requireNonNull(channel));
+            loop.getIoThreads().adoptChannel(channel);
+        }
     }
 
     /** Returns the most bytes that one poll reads. */
@@ -231,7 +243,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Transp
         }
         if (wasConnected && channel.isActive()) {
             Scheduler.Timer lingerTimer = loop.schedule(LINGER_NANOS, channel::close);
-            channel.closeFuture().addListener(_ -> lingerTimer.cancel());
+            channel.closeFuture().addListener(_ -> loop.getIoThreads().deliverEvent(lingerTimer::cancel));
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         } else {
             channel.close();
@@ -240,7 +252,28 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Transp
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        ByteBuf buffer = (ByteBuf) message;
+        if (loop.isLoopThread()) {
+            queueBuffer((ByteBuf) message);
+        } else {
+            readBuffers.add((ByteBuf) message);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!readBuffers.isEmpty()) {
+            List<ByteBuf> buffers = readBuffers;
+            readBuffers = new ArrayList<>();
+            loop.getIoThreads().deliverEvent(() -> {
+                if (buffers.size() > 1) {
+                    loop.suspendCoalescing();
+                }
+                buffers.forEach(this::queueBuffer);
+            });
+        }
+    }
+
+    private void queueBuffer(ByteBuf buffer) {
         if (!isRegistered) {
             isRegistered = true;
             loop.getShutdownTasks().add(shutdownTask);
@@ -254,13 +287,17 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements Transp
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        retainedFrames.moveToHeap();
-        reportClose("the peer closed the connection");
+        channelReadComplete(context);
+        loop.getIoThreads().deliverEvent(() -> {
+            retainedFrames.moveToHeap();
+            reportClose("the peer closed the connection");
+        });
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-        reportFailure(error);
+        channelReadComplete(context);
+        loop.getIoThreads().deliverEvent(() -> reportFailure(error));
     }
 
     /** Returns null if the connection cannot send. */

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -124,6 +125,53 @@ class TcpTransportTest {
             assertThat((byte[]) serverEvents.take()).hasSize(5000 * index);
         }
         assertThat(serverEvents.take()).asString().startsWith("closed");
+    }
+
+    /** Both ends move while the kernel's buffers are full, and the close follows the queued frames. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveToAnIoThreadKeepsTheOrderOfFramesAndTheClose(boolean isBackground) throws Exception {
+        ProcessEnvironment node = startNode("server", Map.of());
+        CompletableFuture<Transport.Connection> acceptedConnection = new CompletableFuture<>();
+        node.compute(() -> {
+                    node.getEnvironment().transport().listen(accepted -> {
+                        if (isBackground) {
+                            accepted.deliverInBackground();
+                        }
+                        acceptedConnection.complete(accepted);
+                        return new RecordingHandler(serverEvents, null);
+                    });
+                    return true;
+                })
+                .join();
+        ProcessEnvironment client = startNode("far", Map.of());
+        Transport.Connection connection = connect(client);
+        assertThat(clientEvents.take()).isEqualTo(CONNECTED);
+        Random random = new Random(1);
+        List<byte[]> frames = random.ints(110, 0, 300_000).mapToObj(byte[]::new).toList();
+        frames.forEach(random::nextBytes);
+
+        client.compute(() -> {
+                    frames.subList(0, 100).forEach(connection::send);
+                    return true;
+                })
+                .join();
+        client.execute(connection::optimizeForThroughput);
+        node.execute(acceptedConnection.join()::optimizeForThroughput);
+        for (int index = 0; index < frames.size(); index++) {
+            assertThat(Arrays.equals((byte[]) serverEvents.take(), frames.get(index)))
+                    .as("frame %d", index)
+                    .isTrue();
+            if (index == 99) {
+                client.execute(() -> {
+                    frames.subList(100, 110).forEach(connection::send);
+                    connection.close();
+                });
+            }
+        }
+        assertThat(serverEvents.take()).asString().startsWith("closed");
+        assertThat(Thread.getAllStackTraces().keySet())
+                .anyMatch(thread -> thread.getName().startsWith("server-io"));
     }
 
     @Test

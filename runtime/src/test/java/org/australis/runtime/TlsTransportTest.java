@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -17,6 +19,7 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
 import org.australis.protocol.RpcMethod;
 import org.australis.protocol.security.BearerToken;
 import org.australis.runtime.security.ClusterCredentials;
@@ -24,6 +27,10 @@ import org.australis.runtime.security.TlsContext;
 import org.australis.testkit.LoopbackPorts;
 import org.australis.transport.Endpoint;
 import org.australis.transport.Endpoints;
+import org.australis.transport.session.Service;
+import org.australis.transport.session.Session;
+import org.australis.transport.session.SessionHandler;
+import org.australis.transport.session.TrafficClass;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,7 +57,8 @@ class TlsTransportTest {
     void issueCertificates() throws IOException {
         Iterator<Integer> ports = LoopbackPorts.findFreePorts(4).iterator();
         List<ClusterConfig.Node> nodes = Stream.of("a", "b", "c", "removed")
-                .map(name -> new ClusterConfig.Node(name, "r01", "localhost", ports.next(), "https://localhost:1"))
+                .map(name -> new ClusterConfig.Node(
+                        name, name.equals("c") ? "r02" : "r01", "localhost", ports.next(), "https://localhost:1"))
                 .toList();
         credentials = new ClusterCredentials(path.resolve("own"));
         credentials.issueCertificates(new ClusterConfig(nodes, List.of("a"), Map.of()));
@@ -72,6 +80,60 @@ class TlsTransportTest {
         startServer(credentials.loadTlsContext(config, "a"));
         String text = "0123456789".repeat(600_000);
         assertThat(callAsNodeB(credentials.loadTlsContext(config, "b"), text)).isEqualTo(text);
+    }
+
+    /** Only a link to another region uses the I/O threads. */
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c"})
+    void bulkSessionCarriesEveryByteInOrder(String receiver) {
+        int messageCount = 200;
+        byte[] payload = new byte[200_000];
+        new SplittableRandom(1).nextBytes(payload);
+        runNode("a", credentials.loadTlsContext(config, "a"), endpoint -> {
+            endpoint.messenger().listen(Service.FEED, _ -> new SessionHandler() {
+                private int sentCount;
+
+                @Override
+                public void onMessage(Session session, WireReader message) {
+                    onWritable(session);
+                }
+
+                @Override
+                public void onWritable(Session session) {
+                    while (sentCount < messageCount && session.isWritable()) {
+                        session.send(writer -> {
+                            writer.writeInt(sentCount++);
+                            writer.writeBytes(payload);
+                        });
+                    }
+                }
+            });
+            return CompletableFuture.completedFuture("");
+        });
+
+        String outcome = runNode(receiver, credentials.loadTlsContext(config, receiver), endpoint -> {
+            CompletableFuture<String> result = new CompletableFuture<>();
+            endpoint.messenger().connect("a", Service.FEED, TrafficClass.BULK, new SessionHandler() {
+                private int receivedCount;
+
+                @Override
+                public void onOpen(Session session) {
+                    session.send(_ -> {});
+                }
+
+                @Override
+                public void onMessage(Session session, WireReader message) {
+                    if (message.readInt() != receivedCount++ || !Arrays.equals(message.readBytes(), payload)) {
+                        result.complete("message " + (receivedCount - 1) + " differs");
+                    } else if (receivedCount == messageCount) {
+                        result.complete("complete");
+                    }
+                }
+            });
+            return result;
+        });
+
+        assertThat(outcome).isEqualTo("complete");
     }
 
     @ParameterizedTest

@@ -39,7 +39,10 @@ public interface Transport {
         /** Lets one poll read about {@code byteCount}, so that a busy loop, which polls rarely, does not limit the throughput. */
         default void raiseReadLimit(int byteCount) {}
 
-        /** Selects a congestion control whose rate does not fall with each lost packet, at the price of occasional short pauses. */
+        /**
+         * Selects a congestion control whose rate does not fall with each lost packet, and takes the work per byte off the event loop. The price is
+         * latency, and occasional short pauses.
+         */
         default void optimizeForThroughput() {}
 
         /** Returns whether frames have arrived that wait for the loop's spare capacity. */

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * by for a peer. The choice affects no row of the output.
  */
 final class StableReplay implements BacklogSource, ReplayReader.Consumer {
+    /** Jobs also compute a run of confirmable output if the backlog before it is this many times as long. */
+    private static final int BACKLOG_PER_RECOMPUTED_RUN = 16;
+
     private final ReplayService service;
 
     private final FragmentId fragment;
@@ -281,12 +284,13 @@ final class StableReplay implements BacklogSource, ReplayReader.Consumer {
                         union.getStableFrontier(),
                         getState().getStateBytes()),
                 getNowNanos());
-        if (reader != null && hasBacklog(frontier, ReplayService.BASE_JOB_DURATION)) {
+        long backlogEnd = reader == null ? frontier : findBacklogEnd();
+        if (backlogEnd > frontier) {
             // The jobs stop at confirmable output, and those after it start only once the lane has passed it.
             driver.getConfirmer()
                     .getConfirmable()
                     .discardShortRuns(
-                            2 * ReplayService.BASE_JOB_DURATION,
+                            Timestamps.subtract(backlogEnd, frontier) / BACKLOG_PER_RECOMPUTED_RUN,
                             Timestamps.subtract(union.getStableFrontier(), minBacklogDuration));
         }
         // All heads of the node open their readers here at once, and so share their first job.

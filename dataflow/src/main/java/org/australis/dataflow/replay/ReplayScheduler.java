@@ -23,6 +23,9 @@ final class ReplayScheduler implements OwnedJob.Listener {
     /** The most running jobs, apart from one for a blocked reader. */
     private static final int MAX_JOB_COUNT = 24;
 
+    /** Each job reads its lookback again, so they grow as far as the backlog still has this many. */
+    private static final int MIN_JOBS_PER_BACKLOG = 8;
+
     /** The limit instead while jobs are shared. An owner that waits for one of its jobs to end misses the reads of the others. */
     private static final int MAX_SHARED_JOB_COUNT = 64;
 
@@ -284,7 +287,7 @@ final class ReplayScheduler implements OwnedJob.Listener {
                         .mapToDouble(gap -> (double) gap.to() - (double) gap.from())
                         .max()
                         .orElse(0),
-                MAX_JOB_COUNT);
+                MIN_JOBS_PER_BACKLOG);
         hasLongBacklog |= gapsByReader.entrySet().stream().anyMatch(gap -> hasBacklog(gap, MIN_SHARED_BACKLOG));
         isSharing = hasLongBacklog
                 && workers.hasSeveralOwners()

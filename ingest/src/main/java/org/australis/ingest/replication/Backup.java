@@ -102,6 +102,9 @@ final class Backup {
             inbox = new BlockInbox(replica.endpoint.capacities(), replica.transferMemory);
         }
         inbox.addBlock(block);
+        if (!sender.equals(session)) {
+            sender.optimizeForThroughput();
+        }
         measureQueueDelay(sender);
         appendTask.scheduleSteps();
     }

@@ -32,12 +32,12 @@ final class FrameWriter {
 
     private final SessionMessenger messenger;
     private final PeerClock peerClock;
-    private final int maxBodyBytes;
     private final boolean crossesRegions;
     private final Supplier<Path> activePath;
     private @Nullable LinkStripes stripes;
     private final ArrayDeque<SentFrame> unacknowledgedFrames = new ArrayDeque<>();
     private final WireWriter body = new WireWriter();
+    private int maxBodyBytes;
     private long acknowledgedCount;
     private long receivedCount;
     private long bytesInFlight;
@@ -74,6 +74,11 @@ final class FrameWriter {
     /** Sends large frames on the connections of {@code newStripes}, each of which adds a credit. */
     void setStripes(LinkStripes newStripes) {
         stripes = newStripes;
+    }
+
+    /** Each frame has a fixed cost at both ends. One of this size still crosses a slow link within the failure timeout. */
+    void enlargeFrames() {
+        maxBodyBytes = Math.max(maxBodyBytes, 64 << 10);
     }
 
     void writeOpen(long sessionId, Service service) {

@@ -59,7 +59,7 @@ final class Link {
 
     private final MessageQueues queues;
 
-    /** Null unless this is a BULK link between nodes. */
+    /** Null unless this is a BULK link between nodes of different regions. */
     private final @Nullable LinkStripes stripes;
 
     /** Null unless this side dials {@link #stripes}. */
@@ -101,7 +101,9 @@ final class Link {
         queues = new MessageQueues(writer, messenger.getHeap());
         nodeMessageAccount = messenger.getHeap().openAccount(HeapBudget.Holder.MESSAGES);
         paths = new PathSelector(messenger, peerClock, writer, createPath(connection, kind));
-        stripes = trafficClass == TrafficClass.BULK && !handshake.peerKind().isClient()
+        stripes = trafficClass == TrafficClass.BULK
+                        && !handshake.peerKind().isClient()
+                        && messenger.isNodeOfOtherRegion(peerName)
                 ? new LinkStripes(messenger, this, writer)
                 : null;
         reorderBuffer = stripes != null && dialer != null ? new ReorderBuffer(messenger.getHeap()) : null;
@@ -179,6 +181,12 @@ final class Link {
     /** Returns how long the dialer keeps the link without a session. */
     long getIdleTimeoutNanos() {
         return stripes == null ? timeouts.getIdleTimeoutNanos() : stripes.getIdleTimeoutNanos();
+    }
+
+    /** See {@link Session#optimizeForThroughput}. */
+    void optimizeForThroughput() {
+        writer.enlargeFrames();
+        getActivePath().connection.optimizeForThroughput();
     }
 
     Path addPath(Transport.Connection connection, Path.Kind kind) {

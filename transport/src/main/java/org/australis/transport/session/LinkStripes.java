@@ -147,6 +147,7 @@ final class LinkStripes {
         @Override
         public void onConnect() {
             connection.deliverInBackground();
+            connection.optimizeForThroughput();
             connection.send(messenger
                     .createHandshake(TrafficClass.BULK, link.getId(), true, false, Path.Kind.DIRECT)
                     .toStripe()

@@ -121,7 +121,7 @@ final class MultiplexedSession implements Session {
     @Override
     public void optimizeForThroughput() {
         if (link != null) {
-            link.getActivePath().connection.optimizeForThroughput();
+            link.optimizeForThroughput();
         }
     }
 
