@@ -14,7 +14,7 @@ region, and up to 112 JVMs ran the operators for the first time. With free CPU, 
 | Over which rows? | All regions; its own | Its own, which costs no WAN bytes. |
 | For how long? | 30 CPU-seconds and then 2% of a core; until the compilers are quiet | Until three rounds have under 10% of compilation, at most 60 s. A JVM with only the quick compiler then stops early. Compiled code is not evicted while the code cache has room, so nothing repeats it. |
 | On which clusters? | All; those where it matters | Only for a table in several regions with over 6,500 rows/s in the worker's. Idle and test clusters make one call per 10 s. |
-| Credit for results | Equal shares; by event time | By event time and by the expected size. A sixth of the heap gave 1.6 s less than a twelfth in simulation. |
+| Credit for results | Equal shares; by event time | By event time and by the expected size. With shared reads, a sixth of the heap gave 9.5 s in simulation, and a twelfth 11.1. |
 
 ## Measurements
 
