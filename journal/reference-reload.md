@@ -15,3 +15,4 @@ A later stage accepts the head's confirmation without a fence of its own. So a r
 
 Earlier generations are deleted at the next reload, once the trim limit and every replica's checkpoint, less the lookback, have passed their end.
 A step that needs a deleted generation fails its replica, and never joins other rows.
+A recovery starts after the deleted generations (bugs/N4501-recovery-joins-deleted-reference-rows.md).

@@ -9,6 +9,8 @@ import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.ReferenceSwitch;
+import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.io.Scheduler;
@@ -78,7 +80,9 @@ final class QueryRecoverer {
                 QueryFailures.read(draft.getSnapshot(), version).listReplicaFailures();
         long retainedFrom =
                 failures.stream().mapToLong(FailureEntry::retainedFrom).reduce(Timestamps.BEGINNING, Math::max);
-        long earliestStart = Timestamps.add(retainedFrom, version.plan().startLookback());
+        long earliestStart = Timestamps.add(
+                Math.max(retainedFrom, findEarliestJoinTime(draft.getSnapshot(), version)),
+                version.plan().startLookback());
         // The version has held its input below the trim limit. If a partition has less than retainedFrom, the successor
         // is recomputed too.
         if (retainedFrom == Timestamps.BEGINNING || VersionPlanner.hasUnboundedLookback(version.plan())) {
@@ -102,6 +106,21 @@ final class QueryRecoverer {
                 "Recomputing query {} from {}, after the loss of a stage's state",
                 version.name(),
                 Timestamps.format(boundary));
+    }
+
+    /** Returns the time from which the reference rows of {@code version} are stored. A reload deletes those below the trim limit. */
+    private static long findEarliestJoinTime(CatalogSnapshot snapshot, QueryEntry version) {
+        long earliestTime = Timestamps.BEGINNING;
+        for (String table : version.plan().referenceTables()) {
+            List<ReferenceSwitch> switches = version.listReferenceSwitches(table);
+            for (int index = 1; index < switches.size(); index++) {
+                long generation = switches.get(index - 1).generation();
+                if (ReferenceTableEntry.findGeneration(snapshot, table, generation) == null) {
+                    earliestTime = Math.max(earliestTime, switches.get(index).from());
+                }
+            }
+        }
+        return earliestTime;
     }
 
     static void putRecordEnd(CatalogDraft draft, QueryEntry version, long end) {
