@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stream 3 is silent, so nothing is trimmed, while streams 1 and 2 send more than the disks can hold. */
 class DiskShortageTest {
@@ -77,6 +78,21 @@ class DiskShortageTest {
         assertThat(acknowledgements).noneMatch(CompletableFuture::isCompletedExceptionally);
         assertThat(reader.getStableRows()).hasSize(acknowledgements.size());
         assertThat(script.listNodeNames()).noneMatch(node -> getDisk(node).hasRefusedAppend());
+    }
+
+    @Test
+    @ExpectedToFail(value = "N4300", withExceptions = AssertionError.class)
+    void backlogThatIsResentNewestFirstIsStored() {
+        script.listNodeNames().forEach(node -> limitDisk(node, LOW_BYTES + HEADROOM_BYTES));
+        script.commitSegment(2, 5, SILENCE_END);
+        script.commitSegment(3, 5, SILENCE_END);
+        script.startSource(READINGS, 1, "forwarder").failWithoutSpace();
+
+        for (int second = SILENCE_END - 1; second >= 5; second--) {
+            CompletableFuture<?> acknowledgement = sendSecond(1, second);
+            script.world.runUntil(acknowledgement::isDone, 10 * SECOND);
+            assertThat(acknowledgement).isCompleted();
+        }
     }
 
     @Test
@@ -143,17 +159,24 @@ class DiskShortageTest {
         getDisk(node).setCapacity(getDisk(node).getUsedBytes() + usableBytes);
     }
 
-    /** The query selects one row of each segment. */
     private void sendSeconds(int count, int... streams) {
         for (int end = nextSecond + count; nextSecond < end; nextSecond++) {
             for (int stream : streams) {
-                ScriptedCluster.Reading[] readings = IntStream.range(0, ROWS_PER_SECOND)
-                        .mapToObj(index -> new ScriptedCluster.Reading(
-                                nextSecond, index == 0 ? -1 : Math.sqrt(nextSecond + index)))
-                        .toArray(ScriptedCluster.Reading[]::new);
-                acknowledgements.add(script.sendSegment(stream, nextSecond, nextSecond + 1, readings));
+                acknowledgements.add(sendSecond(stream, nextSecond));
             }
             script.world.runFor(SECOND);
         }
+    }
+
+    /** The query selects one row of the segment. */
+    private CompletableFuture<?> sendSecond(int stream, int second) {
+        return script.sendSegment(
+                stream,
+                second,
+                second + 1,
+                IntStream.range(0, ROWS_PER_SECOND)
+                        .mapToObj(index ->
+                                new ScriptedCluster.Reading(second, index == 0 ? -1 : Math.sqrt(second + index)))
+                        .toArray(ScriptedCluster.Reading[]::new));
     }
 }
