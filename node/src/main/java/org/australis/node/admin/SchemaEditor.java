@@ -20,6 +20,7 @@ import org.australis.core.config.ClusterConfig;
 import org.australis.core.schema.CopyRegions;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.TableChanges;
 
@@ -68,7 +69,11 @@ final class SchemaEditor {
             draft.putEntry(RestoreEntry.KIND, RestoreEntry.NAME, new RestoreEntry(hold.time()));
         }
         draft.putCompanionEntry(TableIdentityEntry.KIND, definition.name(), new TableIdentityEntry(wallNanos));
-        return "created table " + definition.name();
+        return "created table " + definition.name()
+                + (definition.reference() || definition.options().containsKey("retention")
+                        ? ""
+                        : "; it keeps " + Durations.formatDuration(definition.resolveRetentionNanos())
+                                + " of event time, which the option retention changes");
     }
 
     private String alterTable(Statement.AlterTable change) {
