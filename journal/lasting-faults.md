@@ -24,9 +24,10 @@ to the next node. All queries stalled, and the returning site could not commit.
 | Readers are reset when the log covers an expired offer | A reader could confirm rows that differ from the committed ones |
 | A newcomer needs room for the log | The shortage spreads |
 
-In the same run, no disk then passed 236 MiB, and 0 of 530 rows were late.
+In the same run, no disk then passed 236 MiB, and 0 of 530 rows were late. With sources that resend the oldest segment first, the record was exact and stable
+43 s after the site's return.
 
-**What remains.** A source that resends its newest segment first, and nothing else until that is stored, never recovers if its backlog exceeds the disk.
+**What remains** ([N4300](bugs/N4300-newest-first-resend-after-full-disks.md)). A source that resends its newest segment first, and nothing else until that is stored, never recovers if its backlog exceeds the disk.
 Only dropping the columns that no query reads from expired chunks would admit it.
 
 ## Slow members

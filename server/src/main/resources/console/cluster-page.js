@@ -77,7 +77,12 @@ function createQueryTable(queries) {
     ["Query", "State", "Max delay", "Not yet stable", "Timeline", "Waiting for"],
     queries.map((query) => [
       createElement("a", { href: `#/queries/${encodeURIComponent(query.name)}` }, query.name),
-      createElement("span", {}, createStateLabel(query), query.fallback_heads.length > 0 ? " with a fallback head" : ""),
+      createElement(
+        "span",
+        {},
+        createStateLabel(query),
+        query.fallback_heads.length > 0 ? " with a fallback head" : "",
+      ),
       query.max_delay,
       formatLag(query.live_frontier, query.stable_frontier),
       createTimeline(query.name),

@@ -132,7 +132,9 @@ function createStageTable(query, status) {
               `${fragment.cost.input_row_count}`,
               `${(fragment.cost.compute_nanos / 1e9).toFixed(2)} s`,
               `${Math.ceil(fragment.state_bytes / 1024)} KiB` +
-                (fragment.state_file_bytes > 0 ? ` + ${Math.ceil(fragment.state_file_bytes / 2 ** 20)} MiB on disk` : ""),
+                (fragment.state_file_bytes > 0
+                  ? ` + ${Math.ceil(fragment.state_file_bytes / 2 ** 20)} MiB on disk`
+                  : ""),
               `${fragment.error_count}`,
             ]
           : [...cells, createBadge("unreachable"), ...Array(7).fill("")];
