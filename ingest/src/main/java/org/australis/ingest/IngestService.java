@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.DroppedTableEntry;
@@ -23,6 +24,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.schema.TableDefinition;
+import org.australis.ingest.admission.FallbackReceiverHost;
 import org.australis.ingest.admission.SourceAcceptor;
 import org.australis.ingest.admission.SourceGateway;
 import org.australis.ingest.log.UnprovenChunks;
@@ -34,10 +36,10 @@ import org.australis.ingest.replication.PeerAcceptor;
 import org.australis.ingest.replication.Probes;
 import org.australis.ingest.replication.RestoredLogCheck;
 import org.australis.ingest.replication.TransferMemory;
-import org.australis.ingest.store.DiskSpace;
 import org.australis.ingest.store.PartitionStore;
 import org.australis.ingest.streams.StreamCoordinator;
 import org.australis.ingest.streams.StreamMethods;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.source.LogPosition;
 import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.Term;
@@ -60,6 +62,7 @@ public final class IngestService implements LocalPartitions {
     private final TransferMemory transferMemory;
     private final CopyDirectories directories;
     private final DiskProbe diskProbe;
+    private final FallbackReceiverHost fallbackReceivers;
     private final Map<PartitionId, HostedPartition> partitions = new LinkedHashMap<>();
     /** The latest entry that the catalog or a peer has reported, for each partition whose table is known. */
     private final Map<PartitionId, PartitionEntry> entries = new HashMap<>();
@@ -74,6 +77,7 @@ public final class IngestService implements LocalPartitions {
     private final Map<String, DroppedTableEntry> appliedDrops = new HashMap<>();
 
     private final Router router = new Router();
+    private final DiskForecast diskForecast = new DiskForecast();
     private Scheduler.@Nullable Timer pollTimer;
 
     public IngestService(Endpoint endpoint, Catalog catalog, RegionTopology topology) {
@@ -90,6 +94,7 @@ public final class IngestService implements LocalPartitions {
         transferMemory = new TransferMemory(endpoint.capacities(), endpoint.heap());
         directories = new CopyDirectories(endpoint.environment());
         diskProbe = new DiskProbe(endpoint.environment());
+        fallbackReceivers = new FallbackReceiverHost(endpoint, catalog, maxChunkBytes);
     }
 
     public void start() {
@@ -98,6 +103,7 @@ public final class IngestService implements LocalPartitions {
                 .listen(
                         Service.SOURCE,
                         session -> new SourceAcceptor(router, new SiteAuthorizer(catalog, session.getPrincipal())));
+        fallbackReceivers.start();
         Rpc rpc = endpoint.rpc();
         rpc.register(Probes.PROBE, this::handleProbe);
         rpc.register(
@@ -156,7 +162,8 @@ public final class IngestService implements LocalPartitions {
     @Override
     public @Nullable PartitionView findPartition(PartitionId id) {
         HostedPartition partition = partitions.get(id);
-        return partition == null ? null : partition.findView();
+        PartitionView view = partition == null ? null : partition.findView();
+        return view != null ? view : fallbackReceivers.findView(id);
     }
 
     @Override
@@ -355,6 +362,7 @@ public final class IngestService implements LocalPartitions {
     }
 
     private void pollPartitions() {
+        diskForecast.recordUsableBytes(endpoint.monotonicNanos(), endpoint.storage()::getUsableBytes);
         for (HostedPartition partition : List.copyOf(partitions.values())) {
             PartitionEntry entry = partition.getMember().getEntry();
             if (!isReleased(partition.getMember())) {
@@ -388,6 +396,15 @@ public final class IngestService implements LocalPartitions {
                             .definition(),
                     entry);
         }
+    }
+
+    public ClusterStatus.DiskStatus describeDisk() {
+        return new ClusterStatus.DiskStatus(
+                endpoint.storage().getUsableBytes(),
+                diskForecast.findSecondsUntilFull(),
+                partitions.values().stream()
+                        .flatMap(partition -> Stream.ofNullable(partition.findTrimHold()))
+                        .toList());
     }
 
     /** See {@link DiskProbe#findProblem}. */
@@ -431,7 +448,7 @@ public final class IngestService implements LocalPartitions {
                 latest,
                 epochGuard.getProcessId(),
                 latest != null && epochGuard.hasJoinedInThisProcess(endpoint.name(), latest),
-                DiskSpace.measure(endpoint.storage())));
+                endpoint.storage().getUsableBytes()));
     }
 
     private <R> CompletableFuture<R> coordinate(
@@ -484,7 +501,7 @@ public final class IngestService implements LocalPartitions {
             return entry == null
                     ? null
                     : new MemberMessage.Status(
-                            entry.epoch(), entry.listReceivers(catalog.getSnapshot()), Term.NONE, Term.NONE);
+                            entry.epoch(), entry.listReceivers(catalog.getSnapshot()), Term.NONE, Term.NONE, false);
         }
     }
 }

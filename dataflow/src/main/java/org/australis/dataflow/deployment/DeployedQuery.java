@@ -5,9 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.WeakHashMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
@@ -16,13 +15,10 @@ import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryOwner;
 import org.australis.catalog.metadata.QueryStreams;
-import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.VersionState;
 import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchCodec;
 import org.australis.core.io.Capacities;
 import org.australis.core.selection.Selection;
 import org.australis.core.time.Timestamps;
@@ -36,18 +32,12 @@ import org.australis.engine.PipelineOptions;
 import org.australis.engine.ScanSelections;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.store.StoreFiles;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
 /** A query's catalog entry, with what is derived from it: its edges, its streams and its compiled programs. */
 public final class DeployedQuery {
-    /** One batch per reference table, by the identity of its catalog entry's bytes, so that queries share its indexes. */
-    private static final Map<Object, WeakReference<Batch>> DECODED_TABLES = new WeakHashMap<>();
-
-    /** Keeps the values of {@link #DECODED_TABLES} that this query reads. */
-    private final Map<String, Batch> referenceTables = new ConcurrentHashMap<>();
-    /** Keeps the keys of those values, which the catalog caches only softly. */
-    private final Map<String, ReferenceTableEntry> referenceEntries = new ConcurrentHashMap<>();
 
     private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECOND;
 
@@ -57,6 +47,7 @@ public final class DeployedQuery {
 
     private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
     private final Map<Integer, Selection> selections = new HashMap<>();
+    private final Map<String, ScheduledReferenceTable> referenceTables;
     private final QueryLoad load;
     private QueryEntry entry;
     private QueryFailures failures;
@@ -75,6 +66,10 @@ public final class DeployedQuery {
         this.capacities = capacities;
         this.catalog = catalog;
         this.entry = entry;
+        referenceTables = entry.plan().referenceTables().stream()
+                .distinct()
+                .collect(Collectors.toUnmodifiableMap(
+                        table -> table, table -> new ScheduledReferenceTable(catalog, entry, table)));
         QueryOwner owner = entry.settings().owner();
         load = new QueryLoad(entry.maxDelayNanos(), owner == null ? Double.POSITIVE_INFINITY : owner.maxCores());
         failures = new QueryFailures(entry, List.of());
@@ -104,6 +99,7 @@ public final class DeployedQuery {
             streams = null;
         }
         entry = newEntry;
+        referenceTables.values().forEach(table -> table.update(newEntry));
         failures = QueryFailures.read(catalog.getSnapshot(), newEntry);
         VersionState.Draining drain = entry.findDrain();
         long dropEnd = drain == null ? Timestamps.BEGINNING : drain.end();
@@ -324,18 +320,18 @@ public final class DeployedQuery {
 
     /** Returns a program that shares no mutable state with any other, so that it can run on any thread. */
     public FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity) {
-        return compile(step, identity, entry.computeInputStart(step));
+        return compile(step, identity, null);
     }
 
-    /** Returns a program that reads no input before {@code inputStart}. */
-    public FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity, long inputStart) {
+    /** Returns a program that moves large keyed state to {@code files}. */
+    public FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity, @Nullable StoreFiles files) {
         return new FragmentProgram(
                 step.scan()
                         ? entry.name() + "/scan-" + (step.index() + 1) + "/" + identity.region()
                         : identity.fragment(),
-                createFactory(step),
-                () -> createFactory(step),
-                inputStart,
+                createFactory(step, files),
+                () -> createFactory(step, files),
+                entry.computeInputStart(step),
                 getStep(step).lookback(),
                 identity,
                 capacities.stepRowCount(),
@@ -344,41 +340,21 @@ public final class DeployedQuery {
                 new CostMeter(load));
     }
 
-    private long computeQuotaBytes() {
+    /** Returns the memory quota of one pipeline. */
+    public long computeQuotaBytes() {
         QueryOwner owner = entry.settings().owner();
         return Math.min(capacities.getFragmentQuotaBytes(), owner == null ? Long.MAX_VALUE : owner.maxMemoryBytes());
     }
 
-    private PipelineFactory createFactory(QueryPlan.StageInput step) {
+    private PipelineFactory createFactory(QueryPlan.StageInput step, @Nullable StoreFiles files) {
         try {
-            PipelineOptions options =
-                    new PipelineOptions(entry.start(), loadReferenceTables(), computeQuotaBytes(), isStateScarce);
+            PipelineOptions options = new PipelineOptions(
+                    entry.start(), Map.of(), computeQuotaBytes(), isStateScarce, files, Map.copyOf(referenceTables));
             return step.scan()
                     ? PipelineCompiler.compileScan(entry.plan(), step.index(), options)
                     : PipelineCompiler.compile(getStep(step).root(), options);
         } catch (StackOverflowError | LinkageError error) {
             throw new AustralisException(AustralisException.Code.INTERNAL, error.toString(), error);
         }
-    }
-
-    private Map<String, Batch> loadReferenceTables() {
-
-        for (String name : entry.plan().referenceTables()) {
-            ReferenceTableEntry table =
-                    Objects.requireNonNull(catalog.getSnapshot().find(ReferenceTableEntry.KIND, name));
-            referenceEntries.put(name, table);
-            referenceTables.put(name, findOrDecodeTable(table.batch()));
-        }
-        return Map.copyOf(referenceTables);
-    }
-
-    private static synchronized Batch findOrDecodeTable(byte[] bytes) {
-        WeakReference<Batch> reference = DECODED_TABLES.get(bytes);
-        Batch rows = reference == null ? null : reference.get();
-        if (rows == null) {
-            rows = BatchCodec.decode(bytes);
-            DECODED_TABLES.put(bytes, new WeakReference<>(rows));
-        }
-        return rows;
     }
 }

@@ -52,6 +52,7 @@ public final class SourceGateway {
     private final Map<String, Long> receiptIndexes = new HashMap<>();
 
     private Term followedTerm = Term.NONE;
+    private boolean isReadable;
 
     /** A session that gets announcements. */
     private static final class Watcher {
@@ -72,9 +73,12 @@ public final class SourceGateway {
         pendingSpanPoller = new PendingSpanPoller(environment.scheduler());
     }
 
-    /** Tells the sources if this member has lost or regained contact with the primary. */
+    /** Tells the sources if this member has lost or regained contact with the primary, or with the scans. */
     public void updateIsolation() {
-        if (!followedTerm.equals(member.getFollowedTerm())) {
+        boolean wasReadable = isReadable;
+        isReadable =
+                member.isReadable() && !member.getStore().getView().getStreams().isEmpty();
+        if (isReadable != wasReadable || !followedTerm.equals(member.getFollowedTerm())) {
             followedTerm = member.getFollowedTerm();
             announceStatus();
         }
@@ -232,15 +236,7 @@ public final class SourceGateway {
 
     /** Returns the indexes of a segment's streams, or null if the creation of one is not known to be committed. */
     private @Nullable StreamSet findStreams(SourceMessage.Segment message) {
-        StreamSet streams = new StreamSet();
-        for (String name : message.streams()) {
-            int index = member.getStore().getCommitted().findStreamIndex(name);
-            if (index < 0) {
-                return null;
-            }
-            streams.set(index);
-        }
-        return streams;
+        return member.getStore().getCommitted().findStreamIndexes(message.streams());
     }
 
     private void answerSegment(Session session, SourceMessage.Segment message) {
@@ -306,6 +302,10 @@ public final class SourceGateway {
                         refusal,
                         describeOutcome(selection, refusal));
             }
+            if (refusal instanceof SpaceGuard.SpaceShortageException shortage && shortage.isLasting) {
+                deferral =
+                        new MemberMessage.Receipt(message.id(), null, shortage, MemberMessage.Details.SPACE_SHORTAGE);
+            }
         }
         if (isLive && (message.hasAllRows() || sequencer.findRestoredStream(segment.segment()) == null)) {
             member.offerSegment(segment.encoded(), originNanos);
@@ -350,6 +350,7 @@ public final class SourceGateway {
                 member.getEntry().epoch(),
                 member.listReceivers(),
                 primary == null ? Term.NONE : primary.getTerm(),
-                followedTerm);
+                followedTerm,
+                isReadable);
     }
 }

@@ -93,6 +93,10 @@ final class OfferBuffer {
         }
     }
 
+    List<LogEntry.Segment> listSegments() {
+        return List.copyOf(offers.keySet());
+    }
+
     void clear() {
         offers.clear();
         offersByStart.clear();

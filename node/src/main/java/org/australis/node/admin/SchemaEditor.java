@@ -17,8 +17,10 @@ import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.AustralisException.Code;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.schema.CopyRegions;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.TableChanges;
 
@@ -57,6 +59,7 @@ final class SchemaEditor {
 
     private String createTable(TableDefinition definition) {
         draft.requireUnusedName(definition.name());
+        requireKnownRegions(definition);
         ChangeConfirmer.requireConfirmedRelease(draft.getSnapshot(), TableEntry.KIND, definition.name());
         long membershipVersion = DroppedTableEntry.resolveEntry(draft.getSnapshot(), definition.name())
                 .nextMembershipVersion();
@@ -66,12 +69,17 @@ final class SchemaEditor {
             draft.putEntry(RestoreEntry.KIND, RestoreEntry.NAME, new RestoreEntry(hold.time()));
         }
         draft.putCompanionEntry(TableIdentityEntry.KIND, definition.name(), new TableIdentityEntry(wallNanos));
-        return "created table " + definition.name();
+        return "created table " + definition.name()
+                + (definition.reference() || definition.options().containsKey("retention")
+                        ? ""
+                        : "; it keeps " + Durations.formatDuration(definition.resolveRetentionNanos())
+                                + " of event time, which the option retention changes");
     }
 
     private String alterTable(Statement.AlterTable change) {
         TableEntry table = draft.getSnapshot().get(TableEntry.KIND, change.table());
         TableDefinition definition = TableChanges.applyChange(table.definition(), change);
+        requireKnownRegions(definition);
         TableEntry altered = new TableEntry(definition, table.membershipVersion(), table.streams());
         if (definition.schema().size() > table.definition().schema().size()) {
             CatalogDraft preview = draft.createPreview();
@@ -81,6 +89,15 @@ final class SchemaEditor {
         }
         draft.putEntry(TableEntry.KIND, change.table(), altered);
         return "altered table " + change.table();
+    }
+
+    private void requireKnownRegions(TableDefinition table) {
+        for (String region : CopyRegions.listRegions(table)) {
+            if (!config.listRegions().contains(region)) {
+                throw AustralisException.invalid("option " + CopyRegions.OPTION + " names the unknown region '" + region
+                        + "'; the regions are " + String.join(", ", config.listRegions()));
+            }
+        }
     }
 
     private String resumeQuery(String name) {

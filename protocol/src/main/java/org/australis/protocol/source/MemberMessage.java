@@ -36,7 +36,8 @@ public sealed interface MemberMessage {
                         reader.readVarLong(),
                         reader.readList(WireReader::readString),
                         Term.read(reader),
-                        Term.read(reader));
+                        Term.read(reader),
+                        reader.readBoolean());
             case RECEIPT ->
                 new Receipt(
                         reader.readVarLong(),
@@ -57,8 +58,10 @@ public sealed interface MemberMessage {
      *
      * @param primaryTerm the term in which the sender is the primary, or {@link Term#NONE}
      * @param followedTerm the term of the primary that the sender has just heard from, or {@link Term#NONE}
+     * @param isReadable whether scans can read the live segments that the sender gets
      */
-    record Status(long epoch, List<String> members, Term primaryTerm, Term followedTerm) implements MemberMessage {
+    record Status(long epoch, List<String> members, Term primaryTerm, Term followedTerm, boolean isReadable)
+            implements MemberMessage {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.STATUS);
@@ -66,6 +69,7 @@ public sealed interface MemberMessage {
             writer.writeList(members, WireWriter::writeString);
             primaryTerm.write(writer);
             followedTerm.write(writer);
+            writer.writeBoolean(isReadable);
         }
     }
 
@@ -106,18 +110,26 @@ public sealed interface MemberMessage {
      * @param pausedStream a paused stream because of which the segment must be sent again, or empty
      * @param abandonedRows the indexes of the segment's rows that were not logged, because their span is abandoned
      * @param hole the first hole that precedes the segment in the log
+     * @param lacksSpace whether the segment was refused for disk space, so that only the oldest one of its streams is worth sending again
      */
     record Details(
             String pausedStream,
             BitSet abandonedRows,
-            @Nullable Hole hole) {
+            @Nullable Hole hole,
+            boolean lacksSpace) {
         public static final Details NONE = new Details("", new BitSet(), null);
+        public static final Details SPACE_SHORTAGE = new Details("", new BitSet(), null, true);
+
+        public Details(String pausedStream, BitSet abandonedRows, @Nullable Hole hole) {
+            this(pausedStream, abandonedRows, hole, false);
+        }
 
         static Details read(WireReader reader) {
             Details details = new Details(
                     reader.readString(),
                     BitSet.valueOf(reader.readBytes()),
-                    reader.readBoolean() ? Hole.read(reader) : null);
+                    reader.readBoolean() ? Hole.read(reader) : null,
+                    reader.readBoolean());
             // A source keeps each receipt until its commit.
             return details.equals(NONE) ? NONE : details;
         }
@@ -129,6 +141,7 @@ public sealed interface MemberMessage {
             if (hole != null) {
                 hole.write(writer);
             }
+            writer.writeBoolean(lacksSpace);
         }
     }
 
