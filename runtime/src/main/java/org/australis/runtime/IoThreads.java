@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
 final class IoThreads {
     private static final Logger LOGGER = LoggerFactory.getLogger(IoThreads.class);
     private static final int THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 3);
-    private static final Runnable WAKE_UP = () -> {};
 
     private final String name;
     private final ManualIoEventLoop loop;
@@ -66,7 +65,8 @@ final class IoThreads {
         }
         events.add(event);
         try {
-            loop.execute(WAKE_UP);
+            // The task only wakes the loop.
+            loop.execute(() -> {});
         } catch (RejectedExecutionException exception) {
             LOGGER.debug("An I/O event has followed the end of the event loop", exception);
         }
