@@ -51,6 +51,8 @@ None of these changes has been timed by itself on those machines.
 | One worker takes 175 ms per step instead of 1 | 19.0 | 12.0, with the rule for overtaken jobs |
 | The network splits again for 5 s | 22.7 | 16.5, since workers are tried again if most have failed |
 
+With a split of an hour and 5 queries, the same simulation committed in 9.8 s and was corrected in 12.0 s, so the jobs keep up with the commit. It limits no machine's total rate, and memory was not measured.
+
 ## What stands in the way of the limit
 
 - The largest region has 1.8 GB after 10 minutes. A machine moves 350 MB/s and its disk 340 to 430, so the commit takes over 5 s, after about 1 s of reconnecting.
