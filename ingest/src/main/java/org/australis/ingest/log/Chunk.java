@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -37,6 +39,8 @@ public final class Chunk {
     /** An entry, its position, and its stream set without the bits. */
     static final int INDEX_BYTES_PER_ENTRY = 128;
 
+    private static final int MAX_SHARED_SET_COUNT = 1024;
+
     private final Storage storage;
     private final String path;
     private final long firstIndex;
@@ -44,6 +48,9 @@ public final class Chunk {
     private final int version;
     private ChunkTerms terms = ChunkTerms.createEmpty(ChunkTerms.UNKNOWN_ID);
     private List<LogEntry> entries = new ArrayList<>();
+    /** The distinct stream sets of the entries, while entries are being added. */
+    private Map<StreamSet, StreamSet> sharedSets = new HashMap<>();
+
     private LongArrayList positions = new LongArrayList();
     private @Nullable RecordFile file;
     private @Nullable ChunkSummary summary;
@@ -332,9 +339,21 @@ public final class Chunk {
         return new EntryHeader(getEndIndex(), appendedRowsEnd, terms.lastId()).encodeHeader(version);
     }
 
+    /** Returns an equal entry. A source repeats its streams in each segment, and a set is as large as the rest of the entry. */
+    private LogEntry shareStreamSet(LogEntry entry) {
+        if (!(entry instanceof LogEntry.Segment segment)) {
+            return entry;
+        }
+        StreamSet sharedSet = sharedSets.get(segment.streams());
+        if (sharedSet == null && sharedSets.size() < MAX_SHARED_SET_COUNT) {
+            sharedSets.put(segment.streams(), segment.streams());
+        }
+        return sharedSet == null ? entry : segment.withStreams(sharedSet);
+    }
+
     private void addEntry(long position, LogEntry entry) {
         positions.add(position);
-        entries.add(entry);
+        entries.add(shareStreamSet(entry));
         terms = terms.appendEntry(entry);
         if (entry instanceof LogEntry.Segment segment) {
             appendedRowsEnd = Math.max(appendedRowsEnd, segment.rowsEnd());
@@ -344,6 +363,7 @@ public final class Chunk {
     /** Appends the index, the summary and the trailer, or throws and appends none of them. */
     public void seal() {
         RecordFile target = load();
+        sharedSets = new HashMap<>();
         ChunkSummary newSummary = ChunkSummary.compute(entries);
         WireWriter writer = new WireWriter();
         writer.writeByte(INDEX_TAG);
@@ -435,6 +455,7 @@ public final class Chunk {
             file.close();
             file = null;
             entries = new ArrayList<>();
+            sharedSets = new HashMap<>();
             timeIndex = new TimeIndex();
             positions = new LongArrayList();
             streamIndex = null;
@@ -477,8 +498,9 @@ public final class Chunk {
             file = source;
             decodeIndex(readRecord(source, indexPosition), (position, entry) -> {
                 positions.add(position.longValue());
-                entries.add(entry);
+                entries.add(shareStreamSet(entry));
             });
+            sharedSets = new HashMap<>();
             return source;
         } catch (AustralisException exception) {
             damage = exception;

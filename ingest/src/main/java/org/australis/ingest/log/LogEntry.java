@@ -141,6 +141,21 @@ public sealed interface LogEntry {
             return new Segment(streams, from, to, abandoned, 0, Timestamps.END, Timestamps.BEGINNING, 0);
         }
 
+        Segment withStreams(StreamSet newStreams) {
+            return new Segment(
+                    newStreams,
+                    from,
+                    to,
+                    abandoned,
+                    rowCount,
+                    firstRowTime,
+                    rowsEnd,
+                    digest,
+                    digestVersion,
+                    schemaVersion,
+                    inputPosition);
+        }
+
         private static Segment readFields(WireReader reader) {
             StreamSet streams = StreamSets.read(reader);
             long from = reader.readLong();

@@ -99,9 +99,9 @@ public final class SourceHistory {
         return !silent && clockOffsetTicks == 0 && nextTick <= currentTick + 1 && releasedCount == segments.size();
     }
 
-    /** Returns whether the source has created a tick that has not ended yet. */
+    /** Returns whether the source has created a tick that has not ended yet. Independent boundaries also extend into such a tick. */
     public boolean isAhead() {
-        return nextTick > currentTick + 1;
+        return input.hasIndependentBoundaries() || nextTick > currentTick + 1;
     }
 
     /** Sends the events of {@code tick}, which is beyond {@code max_clock_skew}, with the span from its boundary or alone. */

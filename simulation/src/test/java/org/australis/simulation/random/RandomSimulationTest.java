@@ -25,6 +25,17 @@ class RandomSimulationTest {
     }
 
     @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2})
+    void invariantsHoldForIndependentBoundaries(long seed) {
+        assertThat(new RandomSimulation(seed, FaultKind.BASIC, false)
+                        .enableIndependentBoundaries()
+                        .run()
+                        .audit()
+                        .getStableFrontier())
+                .isEqualTo(Timestamps.END);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void invariantsHoldForMaterializedViews(long seed) {
         assertThat(new RandomSimulation(seed, FaultKind.BASIC, false)
