@@ -12,7 +12,7 @@ Each visit of a replica misses the cache, and each replica was visited about 60 
 |---|---|
 | Make each visit cheaper | Rejected. No frame had over 6% of the samples. |
 | A head sleeps until a row passes its selection | Rejected. Under real input most filters have rows in every second, and a sleeping head has no current frontier for `status`, `SELECT`, a drop or a replacement. |
-| An index of the predicates | Not needed for filters: their scans took 6% of the loop at 400,000 rows/s. |
+| An index of the predicates | Not needed for filters: their scans took 6% of the loop at 400,000 rows/s. Queries with different expressions spent 38% of their steps in one interval each, so `IntervalIndex` indexes the rows of a block that 32 of them have scanned. |
 | Fewer, larger steps on a node with over 256 replicas | Chosen. The lanes are unchanged, and a smaller node behaves as before. |
 
 ## What is paced
@@ -36,3 +36,18 @@ Each visit of a replica misses the cache, and each replica was visited about 60 
 | Each query kept its own list of streams on each member | | Equal filters share one, for each version of the table's entry. |
 
 A change still copies the catalog's index and compares it with the last one, which is linear with a small constant.
+
+## Results and limits
+
+These are single runs of `measure_queries.py` with two nodes, which both hold every query, on four cores that other work shared.
+
+| Queries | Before | After |
+|---|---|---|
+| 2,000 filters, idle | 98% of the loop, 600 fsyncs/s, late | 29 to 35%, 106 fsyncs/s with those of ingest |
+| 2,000 filters at 400,000 rows/s | | On time, with 64% of the loop |
+| 4,800 filters, idle | | On time |
+| 10,000 filters, idle | | Late: the loop is saturated |
+| 2,000 different aggregates at 400,000 rows/s | Late | Late, with all four cores busy |
+
+A replica without a subscriber still steps about 1.5 times per second, because its input must not reach its deadline. That bounds a node at about 5,000 replicas.
+A longer interval needs lanes that have no deadline until somebody subscribes.
