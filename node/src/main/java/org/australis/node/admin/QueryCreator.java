@@ -7,6 +7,7 @@ import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.QueryOwner;
 import org.australis.catalog.metadata.QuerySettings;
+import org.australis.catalog.metadata.ReferenceSwitch;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.catalog.placement.PlacementOptions;
@@ -116,7 +117,7 @@ final class QueryCreator {
             long start = inputTimes.resolveStart(startOption, plan, draft);
             QueryPlacer.Assignment assignment = placeQuery(plan, options);
             FeedLimit.checkQuery(statement.name(), plan, assignment.stages(), draft.getSnapshot());
-            return new QueryEntry(
+            QueryEntry query = new QueryEntry(
                     draft.allocateQueryId(),
                     statement.name(),
                     statement.select().text(),
@@ -126,6 +127,14 @@ final class QueryCreator {
                     createSettings(options).withOwner(owner),
                     assignment.scans(),
                     assignment.stages());
+            for (String table : plan.referenceTables()) {
+                long generation =
+                        draft.getSnapshot().get(ReferenceTableEntry.KIND, table).generation();
+                query = generation == 0
+                        ? query
+                        : query.addReferenceSwitch(table, new ReferenceSwitch(Timestamps.BEGINNING, generation));
+            }
+            return query;
         });
     }
 
