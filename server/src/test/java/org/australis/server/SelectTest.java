@@ -79,7 +79,7 @@ class SelectTest extends SelectFixture {
                     // A tentative lane may have read a row too.
                     assertThat(Long.parseLong(row.get(4))).isBetween(3L, 6L);
                     assertThat(row.get(7)).matches("\\d+");
-                    assertThat(row.getLast()).isEqualTo("normal");
+                    assertThat(row.get(9)).isEqualTo("normal");
                 });
     }
 
