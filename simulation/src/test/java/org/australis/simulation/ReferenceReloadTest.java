@@ -97,6 +97,29 @@ class ReferenceReloadTest {
         assertThat(reader.formatStableValues()).containsExactly("[1]", "[2]", "[2]", "[2]", "[2]", "[11]");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"placement = 'fused'", "placement = 'staged'", "parallelism = 2"})
+    void materializedViewJoinsTheNewRowsInAStreamThatIsAheadOfTheBoundary(String placement) {
+        script.cluster.executeSql("CREATE MATERIALIZED VIEW totals WITH (" + OPTIONS + ", " + placement
+                + ") AS SELECT stream_id, SUM(factor) AS total FROM readings, factors GROUP BY stream_id");
+        RecordReader reader = script.subscribe("totals", Timestamps.BEGINNING);
+        sendSeconds(2);
+        for (long second = 2; second < 40; second++) {
+            script.sendSecond(1, second);
+            script.world.runFor(SECOND);
+        }
+
+        assertThat(reloadRows(100, 10 * SECOND)).endsWith("00:00:10Z");
+        script.cluster.executeSql("ALTER TABLE readings ADD COLUMN width INT");
+        script.cluster.executeSql("ALTER STREAM '2' INTO readings CLOSE");
+
+        script.waitUntilStable(reader, 40);
+        assertThat(reader.formatStableValues())
+                .hasSize(42)
+                .contains("[1, 10]", "[1, 110]")
+                .endsWith("[1, 3010]");
+    }
+
     /** A node whose syncs hang does not apply the catalog, so its tentative lane passes the boundary with the earlier rows. */
     @Test
     void tentativeRowsOfAReplicaThatMissedTheLoadNeverBecomeStable() {

@@ -107,6 +107,62 @@ class ViewReplacementTest {
                 .isEqualTo("dropped view first_stream");
     }
 
+    @Test
+    void viewDoesNotStartTheScheduledSqlOfAReaderEarly() {
+        RecordReader reader = script.createQuery("q", "start = 'earliest'", "SELECT amount FROM first_stream");
+        sendSeconds(2);
+        listMessages(
+                "CREATE OR REPLACE QUERY q WITH (boundary = '1970-01-01T00:00:04Z') AS SELECT -amount AS amount FROM first_stream");
+
+        assertThat(listMessages(VIEW.formatted(10)).getFirst()).endsWith("at 1970-01-01T00:00:04Z");
+        sendSeconds(3);
+
+        script.waitUntilStable(reader, 5);
+        assertThat(reader.formatStableValues()).containsExactly("[0.0]", "[1.0]", "[2.0]", "[3.0]", "[-40.0]");
+    }
+
+    @Test
+    void viewDoesNotStartTheScheduledSqlOfAnotherViewEarly() {
+        RecordReader reader = script.createQuery("q", "start = 'earliest'", "SELECT amount FROM first_stream");
+        sendSeconds(2);
+        listMessages(VIEW.formatted(10).replace(" AS SELECT", " WITH (boundary = '1970-01-01T00:00:03Z') AS SELECT"));
+
+        listMessages("CREATE OR REPLACE VIEW first_stream AS SELECT * FROM scaled WHERE stream_id = 1 AND amount > 0");
+        sendSeconds(2);
+
+        script.waitUntilStable(reader, 4);
+        assertThat(reader.formatStableValues()).containsExactly("[0.0]", "[1.0]", "[2.0]", "[30.0]");
+    }
+
+    @Test
+    void laterStatementOfTheScriptCancelsTheScheduledVersionOfAReader() {
+        RecordReader reader = script.createQuery("q", "start = 'earliest'", "SELECT amount FROM first_stream");
+        sendSeconds(2);
+        listMessages(VIEW.formatted(10).replace(" AS SELECT", " WITH (boundary = '1970-01-01T00:00:03Z') AS SELECT"));
+
+        listMessages(VIEW.formatted(100) + "CREATE OR REPLACE QUERY q AS SELECT amount FROM first_stream");
+        sendSeconds(2);
+
+        script.waitUntilStable(reader, 4);
+        assertThat(reader.formatStableValues()).containsExactly("[0.0]", "[1.0]", "[200.0]", "[300.0]");
+    }
+
+    @Test
+    void queryWhoseSqlAnAddedColumnMakesAmbiguousRemainsAReader() {
+        listMessages("CREATE VIEW all_readings AS SELECT * FROM readings");
+        script.createQuery(
+                "q",
+                "start = 'earliest'",
+                "SELECT doubled FROM all_readings a JOIN (SELECT ts, 2 * amount AS doubled FROM scaled) s ON a.ts = s.ts");
+        sendSeconds(2);
+        listMessages("ALTER TABLE readings ADD COLUMN doubled DOUBLE");
+
+        assertThatThrownBy(() -> listMessages(VIEW.formatted(10)))
+                .hasMessageContaining("query 'q' reads view 'scaled', and cannot follow it");
+        assertThatThrownBy(() -> listMessages("DROP VIEW all_readings"))
+                .hasMessageContaining("query 'q' reads 'all_readings'");
+    }
+
     private void sendSeconds(int count) {
         for (long end = nextSecond + count; nextSecond < end; nextSecond++) {
             script.sendSecond(1, nextSecond);

@@ -12,6 +12,7 @@ import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.sql.QueryPlanner;
+import org.australis.sql.catalog.SqlCatalog;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
@@ -86,10 +87,18 @@ record ViewEditor(CatalogDraft draft) {
         return readers;
     }
 
-    /** Returns none if the SQL is no longer valid, as after an earlier release has dropped one of its views. */
+    /**
+     * Ignores the added columns if they make the SQL invalid, as by an ambiguous name. Returns none if it is invalid without them too, as
+     * after an earlier release has dropped one of its views.
+     */
     List<String> listDependencies(QueryEntry query) {
+        List<String> names = listDependencies(query, draft);
+        return names.isEmpty() ? listDependencies(query, draft.selectPlannedColumns(query.plan())) : names;
+    }
+
+    private static List<String> listDependencies(QueryEntry query, SqlCatalog catalog) {
         try {
-            return QueryPlanner.listDependencies(SqlText.of(query.sql()), draft);
+            return QueryPlanner.listDependencies(SqlText.of(query.sql()), catalog);
         } catch (AustralisException _) {
             return List.of();
         }

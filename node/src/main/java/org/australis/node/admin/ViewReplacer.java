@@ -26,8 +26,13 @@ import org.jspecify.annotations.Nullable;
  * The same draft replaces every query whose plan changes. The readers of a view get one boundary, which is the earliest that suits all.
  */
 final class ViewReplacer {
-    /** A query whose plan changes, with the result of {@link QueryCreator#planReplacement}. */
-    private record Replacement(ViewEditor.Reader reader, Statement.CreateQuery statement, QueryEntry candidate) {}
+    /**
+     * A query whose plan changes, with the result of {@link QueryCreator#planReplacement}.
+     *
+     * @param minBoundary that of the latest version if {@code statement} is the stored one, so that scheduled SQL does not start early
+     */
+    private record Replacement(
+            ViewEditor.Reader reader, Statement.CreateQuery statement, QueryEntry candidate, long minBoundary) {}
 
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
@@ -132,7 +137,7 @@ final class ViewReplacer {
             try {
                 return redeployment.isUnchanged(later, query)
                         ? null
-                        : new Replacement(reader, later, creator.planReplacement(later, query));
+                        : new Replacement(reader, later, creator.planReplacement(later, query), Timestamps.BEGINNING);
             } catch (AustralisException _) {
                 // The later statement may need a view that follows. Otherwise it fails in its turn.
             }
@@ -144,7 +149,8 @@ final class ViewReplacer {
                     : new Replacement(
                             reader,
                             stored,
-                            creator.planReplacement(stored, query).withDefinition(query.sql(), query.settings()));
+                            creator.planReplacement(stored, query).withDefinition(query.sql(), query.settings()),
+                            query.span().from());
         } catch (AustralisException error) {
             Statement.CreateView view = getFirstView(reader);
             throw view.position()
@@ -181,7 +187,7 @@ final class ViewReplacer {
                                 draft.createPreview(),
                                 replacement,
                                 fence,
-                                requested.orElse(Timestamps.BEGINNING),
+                                Math.max(replacement.minBoundary(), requested.orElse(Timestamps.BEGINNING)),
                                 requested.orElse(Timestamps.END)));
                 alignedReaders.add(replacement.reader());
             }
