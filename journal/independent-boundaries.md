@@ -50,3 +50,4 @@ The lookups of stream names took 6 to 9% of a loop. With the cache in `StreamNam
 
 - Backlog is committed and replayed per segment, so a correction takes longer than with aligned boundaries.
 - Tails that time out together end at or after their last rows, but before their segments' ends. A timer in the remainder fires once the stream is idle and progress is exact.
+- Of 94 seeds of `soak --independent-boundaries`, three missed the bound of the correction (56005, 58010 and 58022). All three drew steps of one or two rows. None had a wrong row.
