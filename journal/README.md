@@ -26,6 +26,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [confirmation](confirmation.md) | Complete output is confirmed, not computed again |
 | [console](console.md) | The console and the cause of a wait |
 | [copies-of-large-messages](copies-of-large-messages.md) | Copies of large messages |
+| [correction-on-separate-machines](correction-on-separate-machines.md) | A correction with warm workers on separate machines |
 | [cost-of-fixes](cost-of-fixes.md) | What the bug fixes cost a healthy cluster |
 | [damaged-blocks](damaged-blocks.md) | Repairing one block of a record |
 | [delay-budget](delay-budget.md) | The delay budget |
@@ -33,12 +34,14 @@ One file per design decision: the problem, the options, the measurements and wha
 | [deployed-benchmark](deployed-benchmark.md) | Sky Watch against a deployed cluster |
 | [differential-testing](differential-testing.md) | Comparing random queries with DuckDB |
 | [durable-delivery](durable-delivery.md) | The delivered frontier is durable |
+| [encoding-rounds](encoding-rounds.md) | Rows are selected and encoded in rounds, on workers |
 | [event-loop](event-loop.md) | The event loop |
 | [exact-sums](exact-sums.md) | Exact sums |
 | [expression-code-generation](expression-code-generation.md) | Expression code generation |
 | [fail-stop](fail-stop.md) | Stopping after an escaped exception |
 | [failed-queries](failed-queries.md) | Failed replicas, lost state, and continuing without a gap |
 | [failure-detector](failure-detector.md) | One failure detector per peer |
+| [fallback-heads](fallback-heads.md) | Fallback heads |
 | [fences](fences.md) | Fences: what limits a query, and what a statement may block |
 | [file-input](file-input.md) | File input |
 | [final-promise-check](final-promise-check.md) | The last independent check of the promises |
@@ -50,6 +53,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [heap-budget](heap-budget.md) | One budget for the quotas of a node |
 | [highest-rate](highest-rate.md) | The highest rate of one machine |
 | [incomparable-versions](incomparable-versions.md) | Two versions of a span at a subscriber; the deletion of bridges |
+| [independent-boundaries](independent-boundaries.md) | Members publish independent boundaries on a grid |
 | [independent-check](independent-check.md) | Independent check of the promises |
 | [ingest-commit-rule](ingest-commit-rule.md) | When input may become stable |
 | [ingest-epoch-rollback](ingest-epoch-rollback.md) | A rolled-back disk must not revive an ingest epoch |
@@ -57,14 +61,19 @@ One file per design decision: the problem, the options, the measurements and wha
 | [ingest-log-layout](ingest-log-layout.md) | Layout of the ingest log |
 | [ingest-model](ingest-model.md) | Model checking the ingest protocol |
 | [ingest-overload](ingest-overload.md) | Ingest changes nothing while every member is slow |
+| [input-defaults](input-defaults.md) | Silent losses and unsafe defaults of input and output |
 | [input-protocol](input-protocol.md) | Rows travel to the query |
+| [input-speed](input-speed.md) | The speed of text, files and Kafka |
 | [interval-join](interval-join.md) | Interval join |
+| [isolation](isolation.md) | Sharing a saturated node among its queries |
 | [kafka](kafka.md) | Kafka |
 | [lane-trees](lane-trees.md) | Lanes across stages: trees of numbered events |
 | [lanes-under-overload](lanes-under-overload.md) | A head's lanes under overload |
+| [lasting-faults](lasting-faults.md) | Faults that last or combine |
 | [late-is-not-absent](late-is-not-absent.md) | Busy producers are waited for; when a span is revised |
 | [late-tentative-work](late-tentative-work.md) | Tentative work that a CPU shortage makes late |
 | [later-stages-model](later-stages-model.md) | A model of lanes across stages |
+| [limits-of-one-region](limits-of-one-region.md) | The limits of one region, before and after the work on the live path |
 | [limits-on-separate-machines](limits-on-separate-machines.md) | The main job and its limits on separate machines |
 | [limits-tested](limits-tested.md) | Tests of the documented limits |
 | [live-copies](live-copies.md) | Sources always send to both home members |
@@ -73,6 +82,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [long-lookbacks](long-lookbacks.md) | A correction that cannot end gives up its tentative lane |
 | [lost-files](lost-files.md) | A lost Raft log, chunk or spool file |
 | [lost-regions](lost-regions.md) | Replacing the replicas of a lost region |
+| [many-queries](many-queries.md) | The cost of a query that does little |
 | [materialized-views](materialized-views.md) | Materialized views are upsert logs |
 | [memory-quotas](memory-quotas.md) | Memory quotas |
 | [mergeable-aggregates](mergeable-aggregates.md) | Variances, ARG_MAX and ARRAY_AGG that do not depend on order |
@@ -97,15 +107,17 @@ One file per design decision: the problem, the options, the measurements and wha
 | [pauses-and-holes](pauses-and-holes.md) | The agent through a pause, and holes after a restore |
 | [peer-comparison](peer-comparison.md) | Comparing with Flink, Jet and a hand-written loop |
 | [placement](placement.md) | Placement and the delay budget |
+| [placement-by-capacity](placement-by-capacity.md) | Placement by each node's capacity |
 | [planted-bugs](planted-bugs.md) | Can the tests fail? |
 | [power-loss](power-loss.md) | Power loss on separate machines |
 | [python-client](python-client.md) | The Python client |
 | [query-replacement](query-replacement.md) | Replacing a query at a boundary |
 | [query-start](query-start.md) | What a query's start means |
+| [recovered-work](recovered-work.md) | What was taken from the refused commit 38feb5bf |
+| [reference-reload](reference-reload.md) | Reloading a reference table |
 | [regression-run](regression-run.md) | The reproductions of earlier bugs, run again |
 | [released-data](released-data.md) | Testing that released data opens |
 | [removed-nodes](removed-nodes.md) | What a removed node can still do; bridges |
-| [recovered-work](recovered-work.md) | What was taken from the refused commit 38feb5bf |
 | [replay-cost](replay-cost.md) | The CPU cost of a correction |
 | [replay-gate](replay-gate.md) | Replay and backlog yield while live output is late |
 | [replay-jobs](replay-jobs.md) | Jobs on other nodes compute a backlog, once for both chains |
@@ -123,9 +135,11 @@ One file per design decision: the problem, the options, the measurements and wha
 | [runtime-results](runtime-results.md) | What the runtime's replacement gained and cost |
 | [scan-replicas](scan-replicas.md) | One execution of a scan, or two; no log of its output |
 | [scans-on-demand](scans-on-demand.md) | Scans without a log, and how feeds travel |
+| [schema-changes](schema-changes.md) | Changing tables and views on a running cluster |
 | [sealed-job-output](sealed-job-output.md) | Jobs seal panes, and a step merges its windows together |
 | [security](security.md) | Certificates for nodes, tokens for clients |
 | [session-layer](session-layer.md) | Session layer |
+| [shared-replay-reads](shared-replay-reads.md) | One read for the jobs of all owners |
 | [shared-scans](shared-scans.md) | Forks, skipped groups and shared scans |
 | [silent-sources](silent-sources.md) | Connected sources that send nothing |
 | [silent-wrong-values](silent-wrong-values.md) | Wide decimals, numbers in `set`, later headers, and stored plans |
@@ -133,12 +147,15 @@ One file per design decision: the problem, the options, the measurements and wha
 | [simulation-gaps](simulation-gaps.md) | Why 141,857 seeds missed 22 faults |
 | [sliced-oracle](sliced-oracle.md) | The gate of a ten-minute run |
 | [soak](soak.md) | Driving the soak's violations down |
+| [sorted-runs](sorted-runs.md) | State on disk: immutable sorted runs |
 | [source-spool](source-spool.md) | A source that survives its own crash |
 | [spool-quota](spool-quota.md) | How much a blocked replica spools |
 | [stable-and-tentative-lanes](stable-and-tentative-lanes.md) | Correcting without going silent |
 | [stable-label](stable-label.md) | The lane decides what is stable |
 | [staged-queries-after-healing](staged-queries-after-healing.md) | Late rows of staged queries after healing |
 | [storm-on-separate-machines](storm-on-separate-machines.md) | The storm on separate machines |
+| [storms-with-warm-workers](storms-with-warm-workers.md) | The storm on separate machines, with warm workers and wider windows |
+| [striped-links](striped-links.md) | A BULK link uses several connections |
 | [sync-marker](sync-marker.md) | Telling damage from a torn write |
 | [temporal-join](temporal-join.md) | Temporal join |
 | [ten-minute-split](ten-minute-split.md) | Ten-minute splits on 300 and 36 nodes |
@@ -148,7 +165,9 @@ One file per design decision: the problem, the options, the measurements and wha
 | [transport-cost](transport-cost.md) | The transport's cost |
 | [trimmed-resend](trimmed-resend.md) | Resending rows that the retention has removed |
 | [value-index](value-index.md) | Joins on a hot key |
+| [version-states](version-states.md) | One stored state per query version |
 | [wan-emulation](wan-emulation.md) | WAN emulation |
+| [warm-worker-pool](warm-worker-pool.md) | A small pool of warm workers, and wider windows |
 | [webhooks](webhooks.md) | Webhooks |
 | [where-the-time-goes](where-the-time-goes.md) | Where the time goes in the ten-minute storm |
 | [why-a-cluster](why-a-cluster.md) | Why a cluster |

@@ -5,6 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code australis bench}. */
 @Command(
         name = "bench",
+        hidden = true,
         description = "Run a benchmark.",
         footer = "%nIn a checkout, './australis bench peers' compares Australis with other engines.",
         subcommands = {

@@ -17,7 +17,7 @@ import picocli.CommandLine.ScopeType;
         name = "australis",
         versionProvider = Main.VersionProvider.class,
         description = "Replicated continuous SQL that answers through failures and corrects itself.",
-        footer = "%nIn a checkout, './australis test' runs every check that CI runs.")
+        footer = "%nFor developers: 'bench', 'soak' and, in a checkout, 'test', which runs every check that CI runs.")
 public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
             RunCommand.class,

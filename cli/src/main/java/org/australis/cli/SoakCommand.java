@@ -26,7 +26,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code australis soak}. */
-@Command(name = "soak", description = "Simulate clusters under random faults, one per seed, and check the promises.")
+@Command(
+        name = "soak",
+        hidden = true,
+        description = "Simulate clusters under random faults, one per seed, and check the promises.")
 final class SoakCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec = CommandSpec.create();
