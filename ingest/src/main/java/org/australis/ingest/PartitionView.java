@@ -82,8 +82,8 @@ public interface PartitionView {
     record StreamRows(StreamSet streams, Batch rows) {}
 
     /**
-     * Receives changes for as long as every row that was readable stays readable, and equal to what commits. Callbacks must be
-     * cheap and must not read rows.
+     * Receives changes for as long as every row that was readable equals what commits. An offer may expire meanwhile; see
+     * {@link #isReceived}. Callbacks must be cheap and must not read rows.
      */
     interface Observer {
         void onArrival(LiveArrival arrival);
@@ -104,6 +104,9 @@ public interface PartitionView {
 
     /** Returns the committed fences in ascending order of version. The list only grows. */
     List<PartitionState.Fence> getFences();
+
+    /** Returns whether all rows of some streams in {@code [from, to)} are readable. An empty span is. */
+    boolean isReceived(StreamSet streamIndexes, long from, long to);
 
     /**
      * Returns a reader of each row of {@code span} that is readable now, committed or not. The reader holds only immutable values, and any

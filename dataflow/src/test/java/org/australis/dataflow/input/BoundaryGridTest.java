@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import org.australis.core.io.Capacities;
+import org.australis.core.selection.Selection;
 import org.australis.dataflow.input.InputCluster.Row;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.state.StreamSpan;
@@ -85,6 +86,30 @@ class BoundaryGridTest {
 
         sendRounds(MILLISECOND, 100 * MILLISECOND, 5);
         assertThat(reader.getStableFrontier()).isGreaterThan(boundaries[0] - 3 * MILLISECOND);
+    }
+
+    @Test
+    void tailWhoseOfferHasExpiredIsAbsentInsteadOfEmpty() {
+        int streamCount = 40;
+        long lowDiskBytes = 100 << 20;
+        cluster = new InputCluster(1, Capacities.DEFAULT, Collections.nCopies(streamCount, "home"), true);
+        reader = cluster.openReader(Selection.selectAll(InputCluster.SCHEMA), false, 15 * SECOND);
+        cluster.world.runFor(SECOND);
+        InputCluster.Member member = cluster.members.getFirst();
+        for (int stream = 0; stream < streamCount; stream++) {
+            member.appendLiveSegment(
+                    createSegment(createSet(stream), 0, MILLISECOND + stream, List.of(new Row(0, stream, 0))));
+        }
+        // A truncation moves the segments to the offers on disk.
+        member.store.truncateAfter(1);
+        member.store.limitOffers(lowDiskBytes, 0);
+        cluster.world.runFor(7 * SECOND);
+        assertThat(cluster.liveSpans).as("the tails are held").isEmpty();
+
+        member.store.limitOffers(lowDiskBytes, 7 * SECOND);
+        cluster.world.runFor(6 * SECOND);
+
+        assertThat(reader.findCoverage(0, 1)).isEqualTo(new InputCoverage(1, createSet(), createSet()));
     }
 
     private void startCluster(int streamCount) {

@@ -204,8 +204,12 @@ final class InputCluster {
 
     /** Opens a reader of all streams, with a deadline of 2 s. */
     ScanReader openReader(Selection selection, boolean isUrgent) {
+        return openReader(selection, isUrgent, 2 * SECOND);
+    }
+
+    ScanReader openReader(Selection selection, boolean isUrgent, long deadlineNanos) {
         ScanScope scope = new ScanScope(
-                1, table, table.streams(), null, _ -> true, false, selection, 2 * SECOND, isUrgent, isUrgent);
+                1, table, table.streams(), null, _ -> true, false, selection, deadlineNanos, isUrgent, isUrgent);
         return service.openReader(scope, new ScanReader.Listener() {
             @Override
             public void onLiveSpan(StreamSet streams, long from, long to, long originNanos) {

@@ -304,7 +304,7 @@ public final class MemberView implements PartitionView {
                 input -> input.activityExpiryNanos = Math.max(input.activityExpiryNanos, expiryNanos));
     }
 
-    /** Returns whether all rows of some streams in {@code [from, to)} are readable already. An empty span is. */
+    @Override
     public boolean isReceived(StreamSet streamIndexes, long from, long to) {
         return from >= to || !inputs.hasMatch(streamIndexes, input -> !input.coverage.contains(from, to));
     }

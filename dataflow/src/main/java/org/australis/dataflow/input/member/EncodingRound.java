@@ -97,7 +97,7 @@ final class EncodingRound {
         this.view = view;
     }
 
-    /** {@code span} must be readable, and have no rows if {@code maxRowCount} is 0. */
+    /** {@code span} must have been readable, and have no rows if {@code maxRowCount} is 0. */
     Result requestRows(StreamSpan span, int maxRowCount, Selection selection) {
         return requests.computeIfAbsent(span, _ -> new Request(maxRowCount, new LinkedHashMap<>()))
                 .results()
@@ -149,6 +149,9 @@ final class EncodingRound {
 
     private Task prepareTask(StreamSpan span, Request request) {
         try {
+            if (!view.isReceived(span.streams(), span.from(), span.to())) {
+                throw new AustralisException(AustralisException.Code.UNAVAILABLE, "an offer of the span has expired");
+            }
             return new Task(
                     view.getTable(),
                     span,
