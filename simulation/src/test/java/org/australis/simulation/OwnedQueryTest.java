@@ -8,6 +8,8 @@ import static org.australis.core.time.Timestamps.SECOND;
 import java.util.List;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryOwner;
+import org.australis.catalog.metadata.ReferenceTableEntry;
+import org.australis.client.RowBuffer;
 import org.australis.client.admin.AdminClient;
 import org.australis.protocol.security.BearerToken;
 import org.australis.protocol.security.Principal;
@@ -117,6 +119,36 @@ class OwnedQueryTest {
         script.world.runFor(5 * SECOND);
         assertThat(resumedReader.getStableRows()).isEmpty();
         assertThat(resumedReader.getFailure()).isNotEmpty();
+    }
+
+    @Test
+    void failedQueryHoldsNoEarlierRowsOfAReferenceTable() {
+        cluster.executeSql("CREATE REFERENCE TABLE labels (label INT)");
+        reloadLabel(1);
+        executeSql(
+                ann,
+                "CREATE QUERY ann_a WITH (start = 'earliest') AS SELECT amount, SUM(label) AS total"
+                        + " FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND)), labels"
+                        + " GROUP BY window_start, window_end, amount");
+        RecordReader reader = script.subscribe("ann_a", BEGINNING);
+        fixture.sendLiveRows(0, 10, 5_000, false);
+        script.world.runFor(5 * SECOND);
+        assertThat(reader.getFailure()).contains("memory quota");
+
+        reloadLabel(2);
+        fixture.sendLiveRows(10, 130, 1, false);
+        reloadLabel(3);
+
+        script.world.runFor(SECOND);
+        assertThat(ReferenceTableEntry.listEarlierGenerations(cluster.getCatalog(), "labels"))
+                .containsExactly(1L);
+    }
+
+    private void reloadLabel(int label) {
+        RowBuffer rows = new RowBuffer(
+                cluster.await(cluster.getAdmin().describeTable("labels")).definition());
+        rows.appendRow(label);
+        cluster.await(cluster.getAdmin().replaceReferenceRows("labels", rows.takeRows(), null));
     }
 
     private long countLogFiles() {

@@ -160,7 +160,8 @@ record ReferenceReloader(
         Set<Long> unused = new TreeSet<>(ReferenceTableEntry.listEarlierGenerations(snapshot, table));
         for (QueryEntry query : listReaders(table)) {
             long neededFrom = InputTimes.findTrimLimit(snapshot, query.plan());
-            if (query.holdsInput()) {
+            // Only the table's retention keeps what a query with an owner reads.
+            if (query.holdsInput() && query.settings().owner() == null) {
                 long lookback = VersionPlanner.hasUnboundedLookback(query.plan())
                         ? query.plan().scans().stream()
                                 .mapToLong(QueryPlan.Scan::lookback)
