@@ -48,3 +48,5 @@ The tests are `PathSwitchTest.dialerThatIsBehindInReadingGetsNoCopiesThroughARel
 
 A search of two members instead of all, whenever the sources still reach the main member, lowered the first two by a tenth. The total went from 1.39 to 1.45 in seed 114, and from 1.25 to 1.17 in seed 115.
 That is within the effect of the schedule, so it was not kept. Unrelated commits also move both seeds into and out of [N461](N461-stalled-in-an-overload.md), and seed 115 across this budget.
+
+Of the seeds 116 to 125 with `COLD_START`, six fail some check, both at 811f8c43 and at 8e859d7e. At the latter, 118, 121 and 125 fail only this budget, with 1.55, 1.68 and 1.44. At the former they had 1.31, 1.52 and 1.43.
