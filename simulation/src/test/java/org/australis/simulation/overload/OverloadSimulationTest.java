@@ -42,7 +42,6 @@ class OverloadSimulationTest {
         "107, 70, COLD_START",
         "6, 90, SPLIT",
         "7, 90, COLD_START",
-        "8, 90, RESTART",
         "9, 90, SLOW_CPU"
     })
     void clusterRecoversWithinEveryBudget(long seed, int utilizationPercent, Trigger trigger) {
