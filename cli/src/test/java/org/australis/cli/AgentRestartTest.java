@@ -141,6 +141,7 @@ class AgentRestartTest extends SingleNodeFixture {
 
     /** The repeated segment is spooled during an outage, so the first run gets no answer. */
     @Test
+    @Timeout(180)
     void theNextRunWaitsForTheAnswerToASpooledComparison() throws Exception {
         createTable("unanswered", 1);
         runCommand("ingest", "unanswered", writeFile("1,1,10", "3,1,30")).assertSuccess();

@@ -157,7 +157,13 @@ class TcpTransportTest {
                 })
                 .join();
         client.execute(connection::optimizeForThroughput);
-        node.execute(acceptedConnection.join()::optimizeForThroughput);
+        Transport.Connection serverConnection = acceptedConnection.join();
+        // A queued move could follow the close, and then start no thread.
+        node.compute(() -> {
+                    serverConnection.optimizeForThroughput();
+                    return true;
+                })
+                .join();
         for (int index = 0; index < frames.size(); index++) {
             assertThat(Arrays.equals((byte[]) serverEvents.take(), frames.get(index)))
                     .as("frame %d", index)

@@ -79,7 +79,8 @@ class SelectTest extends SelectFixture {
                     // A tentative lane may have read a row too.
                     assertThat(Long.parseLong(row.get(4))).isBetween(3L, 6L);
                     assertThat(row.get(7)).matches("\\d+");
-                    assertThat(row.get(9)).isEqualTo("normal");
+                    // The priority is low while steps wait for the cores of a busy host.
+                    assertThat(row.get(9)).isIn("normal", "low");
                 });
     }
 
