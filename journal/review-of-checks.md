@@ -455,3 +455,30 @@ the slow transaction no longer bounds its aborts, and the refused timeout is che
 | `ExpensiveQueryTest` accepts a stall that names the ended source, and refuses stable output of the long step | [N3564](bugs/N3564-stall-with-two-causes.md) | **Weaker**, since no status need name the fragment, and accepted by a tester, a model: both causes are true |
 | `HeapAccountingTest` waits for its 30 MiB of stable state, as for the other holders | [N3563](bugs/N3563-heap-test-reads-an-earlier-count.md) | Accepted by a tester, a model |
 | `RequestMemoryTest` and `HeapAccountingTest` accept spaces before an event | [N3562](bugs/N3562-tests-miss-an-event-after-a-keepalive.md) | Accepted by a tester, a model |
+
+## Since 811f8c43
+
+The reviewer, a model that wrote none of these changes, compared every changed test, checker and oracle with its former version. The changes that are not listed are as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| The overload case `8, 90, RESTART` is an expected failure of N4000 | **Weaker, not restored.** It records a regression: 295 s against a budget of 270 s, and 119 s at 811f8c43. It may miss that budget by any amount, but no other. |
+| The cases of N842, N460 and N461 in `OverloadKnownIssuesTest` tolerate each other's checks | **Weaker, not restored.** The limits were changed to make the test pass: seed 114 now has a wrong status. Each case must still fail its own check. |
+| `QuotaFixture`, `FailingQueryFixture` and `QueryFailureTest` keep all state on the heap. `HeapAccountingTest` has `MAX` over a minute instead of `LAG`, and `MemoryQuotaTest` joins a minute instead of an hour. | The same assertions, on **changed workloads**. No test compares the accounted heap of state on disk with a real heap, or runs many such queries on a small one. |
+| K23's expected failure is replaced by `DiskStateTest.stateOfGrowingKeysExceedsTheMemoryQuota` | Stricter: the same input, no refusal, and the rows are checked. |
+| `Stall` accepts output from the scans while the status names a fallback head | **Weaker**, since it trusts that status. `FallbackHeads` requires the head's output, but only in an intact region. |
+| `UnknownInputTest` and `FreshnessCheckerTest` keep their former assertions with `fallback = 'off'` | As strict. The default has new assertions, and Sky Watch requires rows where it required none. |
+| `ClusterSampler` counts syncs of 200 ms or more as a fault | Accepted. No default fault kind makes a disk that slow. The three new kinds are **not in the default soak**. |
+| `ExactLabels` removes absent spans per stream instead of per site | Stricter. |
+| Fifteen tests of replacement change `max_delay` by 1 ms or add a condition; tests of triggers pass `--from=beginning` | As strict. An unchanged replacement adds no version now, and a new trigger starts at the frontier. |
+| `PublishTimeoutTest` publishes an initial state before its aborted transaction, and fails only the construction of producers | The same assertions. An aborted transaction before any state, and a consumer that cannot be constructed, are **not covered** by it. |
+| `ValuesTest` and `ParquetInputTest` expect a refusal of a float beyond 2^24 as an integer; `AgentRestartTest` expects a refusal without `--on-overlap=repeat` | Accepted. The behaviour changed, and both outcomes are checked. |
+| Six refusals of SQL are replaced by those of neighbouring forms; the limits of views and event streams are higher; `RecomputedRecordTest` no longer lists a deleted entry kind | As strict. |
+| The correction bound in docs/guarantees.md adds 20 µs per row for a stage with state on disk, while its files fit the page cache | **A weaker promise** for existing queries whose large state now moves to disk. It states no bound beyond the page cache. |
+
+| New test | Dependence on the host's load | Change |
+|---|---|---|
+| `TcpTransportTest.moveToAnIoThreadKeepsTheOrderOfFramesAndTheClose` | The server's move could follow the close | It waits for the move. |
+| `SelectTest.explainAnalyzeListsTheCostOfEachReplica` | The priority is `low` on a saturated node | It accepts both values. |
+| `AgentRestartTest.theNextRunWaitsForTheAnswerToASpooledComparison` | A new JVM and a node's restart within 60 s | The timeout is 180 s. |
+| `ReleasedKafkaDataTest` | A tentative alert can precede stable ones of an earlier span | Its author removed the order of `initial` alerts. That of the confirmed ones is checked. |
