@@ -1,8 +1,9 @@
-# N4500: a running agent sends NULL for an added column
+# N4500: an agent that reaches no node spools NULL for an added column
 
 Status: open
 
-- **Symptom.** `ingest --follow` reads its table's definition once. If its input has the field `w`, and `ALTER TABLE ... ADD COLUMN w` succeeds while it runs, its later rows have NULL in `w`. An agent that starts afterwards has the column.
-- **Why it is not refused.** The spool holds converted rows, so a refusal by the member could not bring the field back. The fix needs a log of the input's bytes, and segments that name the fields which their sender has ignored.
-- **Workaround.** Restart the agent after the statement, before its input has the field.
-- **Test.** `SpooledRowsTest.runningAgentSendsTheFieldOfAnAddedColumn` is expected to fail.
+- **Symptom.** `ALTER TABLE ... ADD COLUMN w` succeeds while no node answers a running `ingest`. The rows that it reads until a node answers have NULL in `w`, even if they have the field.
+- **Fixed part.** An agent that gets an answer within 3 s continues with the column (`DefinitionLease`). `SpooledRowsTest` and `KafkaInputTest` cover a followed file, a named pipe, a socket and a topic.
+- **Why the rest is open.** The spool holds converted rows, and an agent that stopped reading in an outage would lose rotated files. The fix needs a log of the input's bytes.
+- **Workaround.** Add the field to the input only once each agent has reached a node after the statement.
+- **Test.** None is expected to fail.

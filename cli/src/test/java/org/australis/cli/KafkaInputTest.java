@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -117,6 +118,26 @@ class KafkaInputTest extends RestoreFixture {
             sendValues("grown", 0, formatJson(9, 1));
             assertThat(readRecordUntil("grown", 8)).isEqualTo("1,11,1 1,11,3 1,11,4");
         }
+    }
+
+    /** The records before the statement have the field too, so their repetition would contradict the record. */
+    @Test
+    void aColumnThatIsAddedDuringTheRunGetsItsField() throws Exception {
+        createTableAndTopic("widened");
+        IntFunction<String> formatTagged =
+                second -> formatJson(second, 1).replace("}", ",\"tag\":\"t" + second + "\"}");
+        sendValues("widened", 0, formatTagged.apply(1), formatTagged.apply(3));
+        try (CommandProcess _ = startCommand(createCommand("widened"))) {
+            readRecordUntil("widened", 2);
+            runCommand("sql", "-e", "ALTER TABLE widened ADD COLUMN tag VARCHAR")
+                    .assertSuccess();
+            sendValues("widened", 0, formatTagged.apply(5), formatTagged.apply(7));
+            assertThat(readRecordUntil("widened", 6)).isEqualTo("1,11,1 1,11,3 1,11,5");
+        }
+        assertThat(runCommand("sql", "-e", "SELECT tag FROM widened WHERE n = 5", "--format=csv")
+                        .output()
+                        .lines())
+                .containsExactly("tag", "t5");
     }
 
     @Test

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No error or second run loses a spooled row or sends it twice. Streams 1 and 2 have the sites 11 and 12. */
 @Timeout(60)
@@ -199,7 +198,6 @@ class SpooledRowsTest extends SingleNodeFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N4500", withExceptions = AssertionError.class)
     void runningAgentSendsTheFieldOfAnAddedColumn() throws Exception {
         createTable("outdated", 1);
         Path file = writeFile();
@@ -215,6 +213,59 @@ class SpooledRowsTest extends SingleNodeFixture {
                         .output()
                         .lines())
                 .containsExactly("tag", "c");
+    }
+
+    @Test
+    void anOpenConnectionSendsTheFieldOfAnAddedColumn() throws Exception {
+        createTable("connected", 1);
+        try (CommandProcess agent = startCommand("ingest", "connected", "--listen=0", "--allow-unauthenticated");
+                Socket socket = new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        Integer.parseInt(agent.waitForOutput("listening on \\S+:(\\d+)\n")
+                                .group(1)))) {
+            String firstRows = formatRows("1,1,10,a", "3,1,30,b").replace("ts,id,n", "ts,id,n,tag");
+            socket.getOutputStream().write(firstRows.getBytes(StandardCharsets.UTF_8));
+            readRecordUntil("connected", 2);
+            runCommand("sql", "-e", "ALTER TABLE connected ADD COLUMN tag VARCHAR")
+                    .assertSuccess();
+            String laterRows = formatRows("5,1,50,c", "7,1,70,d").replace("ts,id,n\n", "");
+            socket.getOutputStream().write(laterRows.getBytes(StandardCharsets.UTF_8));
+            assertThat(readRecordUntil("connected", 6)).isEqualTo("1,11,10 1,11,30 1,11,50");
+        }
+        assertThat(runCommand("sql", "-e", "SELECT tag FROM connected WHERE n = 50", "--format=csv")
+                        .output()
+                        .lines())
+                .containsExactly("tag", "c");
+    }
+
+    @Test
+    void aNamedPipeSendsTheFieldOfAnAddedColumn() throws Exception {
+        createTable("fifo", 1);
+        Path pipe = directory.resolve("added-column.pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        try (CommandProcess _ = startCommand("ingest", "fifo", pipe, "--follow")) {
+            appendText(pipe, formatRows("1,1,10,a", "3,1,30,b").replace("ts,id,n", "ts,id,n,tag"));
+            readRecordUntil("fifo", 2);
+            runCommand("sql", "-e", "ALTER TABLE fifo ADD COLUMN tag VARCHAR").assertSuccess();
+            appendText(pipe, formatRows("5,1,50,c", "7,1,70,d").replace("ts,id,n\n", ""));
+            assertThat(readRecordUntil("fifo", 6)).isEqualTo("1,11,10 1,11,30 1,11,50");
+        }
+        assertThat(runCommand("sql", "-e", "SELECT tag FROM fifo WHERE n = 50", "--format=csv")
+                        .output()
+                        .lines())
+                .containsExactly("tag", "c");
+    }
+
+    @Test
+    void anAgentWithoutASpoolStopsAtAnAddedColumn() throws Exception {
+        createTable("unspooled", 1);
+        try (CommandProcess agent = startFollowing("unspooled", writeFile("1,1,10", "3,1,30"), "--no-spool")) {
+            runCommand("sql", "-e", "ALTER TABLE unspooled ADD COLUMN tag VARCHAR")
+                    .assertSuccess();
+            assertThat(agent.waitForExit()).isNotZero();
+            assertThat(agent.readOutput()).contains("a column was added");
+        }
     }
 
     @Test

@@ -165,6 +165,11 @@ public final class AustralisClient implements AutoCloseable {
         return loop.call(() -> admin.describeTable(table));
     }
 
+    /** Like {@link #describeTable}, but the description of a large table has only those of its streams that are in {@code streams}. */
+    public TableDescription describeStreams(String table, List<String> streams) {
+        return loop.call(() -> admin.describeStreams(table, streams));
+    }
+
     /** Returns the nodes that have a replica of the record of some version of {@code query}. */
     public List<String> listRecordNodes(String query) {
         return loop.call(() -> admin.describeVersions(query)).versions().stream()

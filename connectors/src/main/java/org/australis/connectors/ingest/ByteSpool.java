@@ -73,6 +73,7 @@ final class ByteSpool implements ByteSink {
     private long connectionCount;
     private long unreadByteCount;
     private int activeWriteCount;
+    private int currentPass;
     private long pollNanos = System.nanoTime();
     private boolean isWriterBlocked;
     private boolean isStopped;
@@ -299,7 +300,19 @@ final class ByteSpool implements ByteSink {
     }
 
     /** Returns the bytes of a connection from {@code startOffset} on. A read waits for more until the connection ends. */
-    synchronized InputStream openStream(long number, long startOffset) {
+    synchronized InputStream openStream(long number, long startOffset) throws IOException {
+        return openStream(number, startOffset, currentPass);
+    }
+
+    /** Returns the number of a new pass over the bytes. The streams of earlier passes fail, since their threads may outlive their run. */
+    synchronized int beginPass() {
+        connections.values().forEach(connection -> connection.consumedOffset = 0);
+        notifyAll();
+        return ++currentPass;
+    }
+
+    synchronized InputStream openStream(long number, long startOffset, int pass) throws IOException {
+        requireCurrentPass(pass);
         Connection connection = Objects.requireNonNull(connections.get(number));
         setReadOffset(connection, Math.min(startOffset, connection.size));
         return new InputStream() {
@@ -317,7 +330,7 @@ final class ByteSpool implements ByteSink {
 
             @Override
             public int read(byte[] buffer, int offset, int length) throws IOException {
-                return length == 0 ? 0 : readBytes(number, connection, ByteBuffer.wrap(buffer, offset, length));
+                return length == 0 ? 0 : readBytes(number, connection, ByteBuffer.wrap(buffer, offset, length), pass);
             }
         };
     }
@@ -340,14 +353,18 @@ final class ByteSpool implements ByteSink {
         files.forEach(Directories::deleteRecursively);
     }
 
-    private int readBytes(long number, Connection connection, ByteBuffer target) throws IOException {
+    private int readBytes(long number, Connection connection, ByteBuffer target, int pass) throws IOException {
         long fileOffset;
+        long readOffset;
         synchronized (this) {
+            requireCurrentPass(pass);
             if (connection.consumedOffset != connection.readOffset) {
                 connection.consumedOffset = connection.readOffset;
                 connection.consumedNanos = System.nanoTime();
             }
-            waitUntil(() -> connection.readOffset < connection.size || connection.hasEnded);
+            waitUntil(() -> connection.readOffset < connection.size || connection.hasEnded || pass != currentPass);
+            requireCurrentPass(pass);
+            readOffset = connection.readOffset;
             if (connection.readOffset == connection.size && failure != null) {
                 throw failure;
             } else if (connection.readOffset == connection.size) {
@@ -358,8 +375,11 @@ final class ByteSpool implements ByteSink {
         }
         try (FileChannel channel = FileChannel.open(getPath(number, fileOffset))) {
             // After a power loss, a file can end before its successor begins. The connection then ends there.
-            int count = channel.read(target, connection.readOffset - fileOffset);
-            setReadOffset(connection, connection.readOffset + Math.max(count, 0));
+            int count = channel.read(target, readOffset - fileOffset);
+            synchronized (this) {
+                requireCurrentPass(pass);
+                setReadOffset(connection, readOffset + Math.max(count, 0));
+            }
             return count;
         }
     }
@@ -424,6 +444,12 @@ final class ByteSpool implements ByteSink {
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while reading " + directory);
+        }
+    }
+
+    private void requireCurrentPass(int pass) throws ClosedChannelException {
+        if (pass != currentPass) {
+            throw new ClosedChannelException();
         }
     }
 

@@ -141,10 +141,11 @@ final class Capture implements LiveInput, Closeable {
             default -> Input.Framing.PIPE;
         };
         TextPosition position = start.getPosition(RowChunk.NO_CONNECTION);
+        int pass = spool.beginPass();
         Input.Content content = description.options().mode() == IngestOptions.Mode.CONNECTIONS
-                ? (input, context) -> readConnections(input, context, start)
+                ? (input, context) -> readConnections(input, context, start, pass)
                 : (input, context) -> context.readText(
-                        input, spool.openStream(RowChunk.NO_CONNECTION, position.offset()), position, end -> end);
+                        input, spool.openStream(RowChunk.NO_CONNECTION, position.offset(), pass), position, end -> end);
         return new Input(description.inputName(), description.filename(), content, framing);
     }
 
@@ -213,7 +214,7 @@ final class Capture implements LiveInput, Closeable {
     }
 
     /** Reads one connection per sender at a time, in the order of their arrival, so a sender that connects once per block cannot overtake itself. */
-    private void readConnections(Input input, InputContext context, ReadState start) throws IOException {
+    private void readConnections(Input input, InputContext context, ReadState start, int pass) throws IOException {
         int senderCount = description.options().boundaries().senderCount();
         Semaphore permits = new Semaphore(senderCount);
         try {
@@ -237,7 +238,8 @@ final class Capture implements LiveInput, Closeable {
                                 input.withName(formatName(connection)),
                                 context,
                                 connection,
-                                start.getPosition(connection));
+                                start.getPosition(connection),
+                                pass);
                     } catch (CancellationException _) {
                         // The reader is closed, so the run is ending.
                     } finally {
@@ -257,7 +259,8 @@ final class Capture implements LiveInput, Closeable {
     }
 
     /** An error that would fail a whole file makes a bad row of each remaining line of the connection. */
-    private void readConnection(Input input, InputContext sharedContext, long connection, TextPosition start) {
+    private void readConnection(
+            Input input, InputContext sharedContext, long connection, TextPosition start, int pass) {
         InputContext context = new InputContext(
                 sharedContext.rules(),
                 sharedContext.activity(),
@@ -267,14 +270,14 @@ final class Capture implements LiveInput, Closeable {
             try {
                 context.readText(
                         input,
-                        spool.openStream(connection, start.offset()),
+                        spool.openStream(connection, start.offset(), pass),
                         start,
                         end -> position.updateAndGet(_ -> end));
             } catch (AustralisException exception) {
                 TextPosition end = Objects.requireNonNull(position.get());
                 RawLines.rejectLines(
                         input.name(),
-                        spool.openStream(connection, end.offset()),
+                        spool.openStream(connection, end.offset(), pass),
                         end,
                         "the connection has an error (" + exception.getMessage() + ")",
                         (lines, linesEnd) ->

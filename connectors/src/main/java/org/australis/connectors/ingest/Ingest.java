@@ -41,6 +41,10 @@ public final class Ingest implements Closeable {
             AustralisException.Code.NOT_FOUND,
             AustralisException.Code.FORBIDDEN);
 
+    private interface Attempt {
+        void sendInput(boolean isFirstAttempt) throws IOException, InterruptedException;
+    }
+
     private final AustralisClient client;
     private final String table;
     private final IngestOptions options;
@@ -84,7 +88,7 @@ public final class Ingest implements Closeable {
     public void sendTopic(RowFeed.Factory feeds, String inputKey) throws IOException, InterruptedException {
         try (StreamLocks _ = lockInput(List.of(inputKey))) {
             connectTable();
-            sendFeed(feeds);
+            repeatAfterAddedColumn(_ -> sendFeed(feeds));
         }
     }
 
@@ -109,36 +113,62 @@ public final class Ingest implements Closeable {
         try (FollowedFile file = new FollowedFile(path, isAppendOnly, messages);
                 StreamLocks _ = lockInput(List.of(key))) {
             connectTable();
-            file.setStateFiles(getContext().stateFiles());
-            ReadState initialState = file.createInitialState();
-            InputCursor cursor = options.usesSpool() ? readCursor(key) : null;
-            // The watcher is slow while the process starts, and would take two appends for a truncation.
-            if (cursor == null
-                    && !hasWaitedForInput
-                    && !options.continuity().declaresStart()
-                    && !getContext().target().hasRetried()) {
-                file.forgetEarlierWrites();
-            }
-            if (cursor != null && cursor.isRejected()) {
-                cursor = repeatFile(file, key, cursor);
-            } else if (cursor == null || !file.tryResume(cursor.state())) {
-                cursor = beginFile(file, key, cursor);
-            }
-            IngestOptions runOptions = options;
-            for (boolean isFirstRun = true; ; isFirstRun = false) {
-                IngestRun run = new IngestRun(getContext(), runOptions, cursor, this::recoverCaptures);
-                try (run) {
-                    run.sendLiveInput(file);
-                } catch (AustralisException exception) {
-                    if (!run.hasContradiction()) {
-                        throw exception;
-                    }
-                    cursor = restartFile(file, key, run, exception);
-                    continue;
+            repeatAfterAddedColumn(isFirstAttempt -> {
+                // The reader of the last attempt may be ahead of the cursor, also in a later file.
+                try (FollowedFile current = isFirstAttempt ? file : new FollowedFile(path, isAppendOnly, messages)) {
+                    sendFollowedFile(current, key, isFirstAttempt);
                 }
-                cursor = beginFile(file, key, run.getCursor());
-                runOptions = isFirstRun && file.tryRestartAt(initialState) ? options : options.withoutDeclaredStart();
+            });
+        }
+    }
+
+    /** An attempt continues the last one as after a crash, so without a spool only a topic can be continued. */
+    private void repeatAfterAddedColumn(Attempt attempt) throws IOException, InterruptedException {
+        for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+            try {
+                attempt.sendInput(isFirstAttempt);
+                return;
+            } catch (OutdatedDefinitionException exception) {
+                if (!options.usesSpool() && options.mode() != Mode.TOPIC) {
+                    throw exception;
+                }
+                getContext().target().updateDefinition();
             }
+        }
+    }
+
+    private void sendFollowedFile(FollowedFile file, String key, boolean isFirstAttempt)
+            throws IOException, InterruptedException {
+        file.setStateFiles(getContext().stateFiles());
+        ReadState initialState = file.createInitialState();
+        InputCursor cursor = options.usesSpool() ? readCursor(key) : null;
+        // The watcher is slow while the process starts, and would take two appends for a truncation.
+        if (cursor == null
+                && isFirstAttempt
+                && !hasWaitedForInput
+                && !options.continuity().declaresStart()
+                && !getContext().target().hasRetried()) {
+            file.forgetEarlierWrites();
+        }
+        if (cursor != null && cursor.isRejected()) {
+            cursor = repeatFile(file, key, cursor);
+        } else if (cursor == null || !file.tryResume(cursor.state())) {
+            cursor = beginFile(file, key, cursor);
+        }
+        IngestOptions runOptions = options;
+        for (boolean isFirstRun = true; ; isFirstRun = false) {
+            IngestRun run = new IngestRun(getContext(), runOptions, cursor, this::recoverCaptures);
+            try (run) {
+                run.sendLiveInput(file);
+            } catch (AustralisException exception) {
+                if (!run.hasContradiction()) {
+                    throw exception;
+                }
+                cursor = restartFile(file, key, run, exception);
+                continue;
+            }
+            cursor = beginFile(file, key, run.getCursor());
+            runOptions = isFirstRun && file.tryRestartAt(initialState) ? options : options.withoutDeclaredStart();
         }
     }
 
@@ -247,7 +277,7 @@ public final class Ingest implements Closeable {
                         capture.deleteFiles();
                     }
                 } else {
-                    sendCapture(options, capture, this::recoverCaptures);
+                    repeatAfterAddedColumn(_ -> sendCapture(options, capture, this::recoverCaptures));
                 }
             } catch (RuntimeException exception) {
                 if (capture.directory.readDescription() != null && (!options.usesSpool() || endsCapture(exception))) {

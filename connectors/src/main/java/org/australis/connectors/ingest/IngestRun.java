@@ -292,6 +292,12 @@ final class IngestRun implements AutoCloseable {
     private Batch readRows(RowFeed feed, long timeoutNanos) throws InterruptedException {
         List<Rejection> rejections = new ArrayList<>();
         Batch rows = feed.pollRows(timeoutNanos, rejections::add);
+        if (!options.mode().isFinite() && context.target().hasAddedColumn()) {
+            if (options.mode() == Mode.TOPIC) {
+                commitTopicPosition(feed, rejections);
+            }
+            throw new OutdatedDefinitionException(context.target().getTable().name());
+        }
         heldRows.ownRows.addRows(rows);
         continuity.recordRead(feed, heldRows.ownRows.getNextTime());
         acquirer.acquireInputStreams();
@@ -324,6 +330,12 @@ final class IngestRun implements AutoCloseable {
                     .forEach(value -> fileStreams.add(context.target().getStream(value)));
         }
         return rows;
+    }
+
+    /** A run with more columns must not repeat the sent records: a field that this run has ignored would contradict the record. */
+    private void commitTopicPosition(RowFeed feed, List<Rejection> rejections) throws InterruptedException {
+        progress.retryWrite(() -> context.rejections().addRejections(rejections, options.errorPolicy()));
+        finishFeed(feed);
     }
 
     /** Returns the time before which the ended input is complete. An empty file also ends the input that an earlier run has left. */
@@ -393,11 +405,15 @@ final class IngestRun implements AutoCloseable {
         spool.keepSpool(Validity.VALID);
     }
 
-    private void finishRun(RowFeed feed) throws InterruptedException {
+    private void finishFeed(RowFeed feed) throws InterruptedException {
         progress.waitForAcknowledgements();
         storeDeadlineNanos = System.nanoTime();
         recordAcknowledgements(feed);
         feed.finishInput();
+    }
+
+    private void finishRun(RowFeed feed) throws InterruptedException {
+        finishFeed(feed);
         if (options.mode() == Mode.FOLLOWED_FILE || (endsWithinBlock && !options.writesSpool())) {
             sender.storeGapRows(heldRows.ownRows.releaseAllRows());
         }

@@ -46,6 +46,11 @@ final class IngestTarget {
     /** The description with which the command has started. */
     private final TableDescription description;
 
+    private final DefinitionLease lease;
+
+    /** It changes only between runs. */
+    private volatile TableDefinition definition;
+
     private volatile long nodeClockOffset = Timestamps.fromInstant(Instant.now()) - System.nanoTime();
     private final Map<Object, StreamDescription> streamsByValue = new ConcurrentHashMap<>();
     private final Map<String, StreamStatus> statuses = new ConcurrentHashMap<>();
@@ -63,11 +68,24 @@ final class IngestTarget {
         this.client = client;
         this.messages = messages;
         description = fetchDescription(table);
+        definition = description.definition();
+        lease = new DefinitionLease(definition, descriptionNanos, this::describeCurrentTable);
         addStreams(description);
     }
 
     TableDefinition getTable() {
-        return description.definition();
+        return definition;
+    }
+
+    /** Returns whether the table has a column that {@link #getTable} lacks. See {@link DefinitionLease#fetchDefinition}. */
+    boolean hasAddedColumn() throws InterruptedException {
+        return lease.fetchDefinition().schema().size() > definition.schema().size();
+    }
+
+    /** Makes {@link #getTable} return the added columns too. No run may be open. */
+    void updateDefinition() throws InterruptedException {
+        definition = lease.fetchDefinition();
+        messages.accept("the table has an added column; continuing with it");
     }
 
     /** Returns whether a call has had to wait for the cluster. */
@@ -289,6 +307,12 @@ final class IngestTarget {
         TableDescription current = retryCall(() -> client.describeTable(table));
         nodeClockOffset = current.clockTime() - System.nanoTime();
         return current;
+    }
+
+    /** A later table of the same name has no columns for this command. */
+    private TableDefinition describeCurrentTable() {
+        TableDescription current = client.describeStreams(definition.name(), List.of());
+        return current.creationTime() == getCreationTime() ? current.definition() : definition;
     }
 
     private void addStreams(TableDescription table) {

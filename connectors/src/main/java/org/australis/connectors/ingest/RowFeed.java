@@ -90,7 +90,7 @@ public interface RowFeed extends AutoCloseable {
     /** Tells the feed that the cluster has acknowledged all of its rows before {@code boundary}. */
     default void recordAcknowledgement(long boundary) {}
 
-    /** Called once the feed has ended and all of its rows are acknowledged. */
+    /** Called once the feed is no longer read and all of its sent rows are acknowledged. */
     default void finishInput() {}
 
     @Override

@@ -122,7 +122,7 @@ final class ChangeConfirmer {
                         config.nodes().stream().map(ClusterConfig.Node::name).toList()));
     }
 
-    /** Fails with UNAVAILABLE unless every node has stored the columns that the committed {@code statement} names. */
+    /** Fails with UNAVAILABLE unless every node has stored the columns that the committed {@code statement} names. It then waits for the leases of running agents. */
     CompletableFuture<?> confirmColumns(Statement.AlterTable statement) {
         return catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
                 .thenCompose(snapshot -> {
@@ -143,7 +143,14 @@ final class ChangeConfirmer {
                                 }
                                 return true;
                             });
-                });
+                })
+                .thenCompose(_ -> awaitLeaseExpiry());
+    }
+
+    private CompletableFuture<Boolean> awaitLeaseExpiry() {
+        CompletableFuture<Boolean> expiry = new CompletableFuture<>();
+        endpoint.scheduler().schedule(AdminMethods.TableDescription.LEASE_NANOS, () -> expiry.complete(true));
+        return expiry;
     }
 
     private static String formatColumnKey(String table) {

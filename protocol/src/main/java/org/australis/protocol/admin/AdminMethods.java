@@ -251,6 +251,9 @@ public final class AdminMethods {
             boolean mayBeStale,
             long creationTime,
             List<String> callerSites) {
+        /** {@code ADD COLUMN} succeeds no sooner than this time after the request of any description that lacks the column. */
+        public static final long LEASE_NANOS = 3 * Timestamps.SECOND;
+
         /** Returns whether the sites of the caller's token, if it has any, include that of {@code stream}. */
         public boolean permitsStream(StreamDescription stream) {
             return callerSites.isEmpty() || callerSites.contains(stream.site());
