@@ -126,18 +126,18 @@ class KafkaInputTest extends RestoreFixture {
         createTableAndTopic("widened");
         IntFunction<String> formatTagged =
                 second -> formatJson(second, 1).replace("}", ",\"tag\":\"t" + second + "\"}");
-        sendValues("widened", 0, formatTagged.apply(1), formatTagged.apply(3));
+        sendValues("widened", 0, formatTagged.apply(1), formatTagged.apply(3), formatTagged.apply(5));
         try (CommandProcess _ = startCommand(createCommand("widened"))) {
-            readRecordUntil("widened", 2);
+            readRecordUntil("widened", 4);
             runCommand("sql", "-e", "ALTER TABLE widened ADD COLUMN tag VARCHAR")
                     .assertSuccess();
-            sendValues("widened", 0, formatTagged.apply(5), formatTagged.apply(7));
-            assertThat(readRecordUntil("widened", 6)).isEqualTo("1,11,1 1,11,3 1,11,5");
+            sendValues("widened", 0, formatTagged.apply(7), formatTagged.apply(9));
+            assertThat(readRecordUntil("widened", 8)).isEqualTo("1,11,1 1,11,3 1,11,5 1,11,7");
         }
-        assertThat(runCommand("sql", "-e", "SELECT tag FROM widened WHERE n = 5", "--format=csv")
+        assertThat(runCommand("sql", "-e", "SELECT tag FROM widened WHERE n = 7", "--format=csv")
                         .output()
                         .lines())
-                .containsExactly("tag", "t5");
+                .containsExactly("tag", "t7");
     }
 
     @Test
