@@ -464,7 +464,7 @@ The reviewer, a model that wrote none of these changes, compared every changed t
 |---|---|
 | The overload case `8, 90, RESTART` is an expected failure of N4000 | **Weaker, not restored.** It records a regression: 295 s against a budget of 270 s, and 119 s at 811f8c43. It may miss that budget by any amount, but no other. |
 | The cases of N842, N460 and N461 in `OverloadKnownIssuesTest` tolerate each other's checks | **Weaker, not restored.** The limits were changed to make the test pass: seed 114 now has a wrong status. Each case must still fail its own check. |
-| `QuotaFixture`, `FailingQueryFixture` and `QueryFailureTest` keep all state on the heap. `HeapAccountingTest` has `MAX` over a minute instead of `LAG`, and `MemoryQuotaTest` joins a minute instead of an hour. | The same assertions, on **changed workloads**. No test compares the accounted heap of state on disk with a real heap, or runs many such queries on a small one. |
+| `QuotaFixture`, `FailingQueryFixture` and `QueryFailureTest` keep all state on the heap. `HeapAccountingTest` has `MAX` over a minute instead of `LAG`, and `MemoryQuotaTest` joins a minute instead of an hour. | The same assertions, on **changed workloads**. **Restored** in `HeapAccountingTest`, which also has a `LAG` query whose state moves to disk. No test runs many such queries on a small heap. |
 | K23's expected failure is replaced by `DiskStateTest.stateOfGrowingKeysExceedsTheMemoryQuota` | Stricter: the same input, no refusal, and the rows are checked. |
 | `Stall` accepts output from the scans while the status names a fallback head | **Weaker**, since it trusts that status. `FallbackHeads` requires the head's output, but only in an intact region. |
 | `UnknownInputTest` and `FreshnessCheckerTest` keep their former assertions with `fallback = 'off'` | As strict. The default has new assertions, and Sky Watch requires rows where it required none. |
@@ -482,3 +482,4 @@ The reviewer, a model that wrote none of these changes, compared every changed t
 | `SelectTest.explainAnalyzeListsTheCostOfEachReplica` | The priority is `low` on a saturated node | It accepts both values. |
 | `AgentRestartTest.theNextRunWaitsForTheAnswerToASpooledComparison` | A new JVM and a node's restart within 60 s | The timeout is 180 s. |
 | `ReleasedKafkaDataTest` | A tentative alert can precede stable ones of an earlier span | Its author removed the order of `initial` alerts. That of the confirmed ones is checked. |
+| Tests of a column that is added during an ingest, in `SpooledRowsTest` and `KafkaInputTest` | The agent keeps its definition if a description takes over 3 s (N4500) | None. They passed on three cores beside nine busy loops. |

@@ -150,6 +150,9 @@ class HeapAccountingTest {
                     "CREATE QUERY range" + index + options + "SELECT CHAR_LENGTH(MAX(" + LABEL
                             + ") OVER (PARTITION BY id ORDER BY ts RANGE INTERVAL '1' MINUTE PRECEDING)) AS max_length FROM events;");
         }
+        // This state moves to disk.
+        script.append("CREATE QUERY previous" + options + "SELECT CHAR_LENGTH(LAG(" + LABEL
+                + ") OVER (PARTITION BY id ORDER BY ts)) AS previous_length FROM events;");
         for (int index = 0; index < FILTER_COUNT; index++) {
             script.append("CREATE QUERY filter" + index + options + "SELECT " + LABEL
                     + " AS label FROM events WHERE MOD(id, 10) = 0;");
