@@ -102,6 +102,11 @@ class LostClusterNodeTest {
     void nodeOfAnEarlierRestoreOfTheSameBackupExchangesNoData() throws Exception {
         ClusterDirectory clusterDirectory = cluster.getDirectory();
         List<String> nodes = clusterDirectory.readConfig().listNodeNames("r01");
+        // Until n1 has reached the leader of the first restore, its directory equals the backup's.
+        TestCluster.waitUntil(() -> callNode("n1", "n1", AdminMethods.GET_STATUS, new AdminMethods.NameRequest(""))
+                .join()
+                .restoreHold()
+                .contains("nodes release"));
         cluster.close();
         Files.move(clusterDirectory.getDataDirectory("n1"), directory.resolve("earlier"));
         Directories.deleteRecursively(clusterDirectory.getDataDirectory("n0"));
@@ -113,10 +118,14 @@ class LostClusterNodeTest {
 
         cluster.startNode("n1");
 
-        assertThat(callNode("n1", "n0", AdminMethods.PING, new AdminMethods.Ping())
-                        .handle((_, error) -> String.valueOf(error))
-                        .join())
-                .contains("do not follow the same catalog");
+        // A call fails in another way if n0 learns its origin meanwhile, which closes its links. None may succeed.
+        TestCluster.waitUntil(() -> {
+            Throwable error = callNode("n1", "n0", AdminMethods.PING, new AdminMethods.Ping())
+                    .handle((_, failure) -> failure)
+                    .join();
+            assertThat(error).isNotNull();
+            return error.toString().contains("do not follow the same catalog");
+        });
     }
 
     @Test
